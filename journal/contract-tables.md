@@ -65,7 +65,7 @@ A second model compared 70 inputs with 45b55d6, and found five kinds of wrong re
 | `numpy.savetxt` names with another delimiter, or above another comment | The comments have a word for each column. | Refusing every comment also refused `# export`. |
 | Dates or `site_id` beside an unused `patient` or `MRN` | The unused column has a person's name, and the chosen one has none. | Refusing beside any distinct unused column would refuse `patient_id` beside `name`. |
 | `column_names=False` or `row_ids=False` on a table with labels | Always refused. | The planned rule made the axis bare, which silently changed scores that 45b55d6 had matched by name. |
-| Bare features beside the weights `x1, x0` | The IDs are permuted default names of scikit-learn or R. | A permuted integer index still matches an array by position, as 45b55d6 documents. |
+| Text without a header beside the weights `x1, x0` | The IDs are permuted positions. | Refusing arrays too broke two tests of the documented match by position. |
 
 `test_false_makes_a_named_axis_bare` pinned the planned rule, and now expects the refusal.
 

@@ -147,10 +147,9 @@ def test_first_weight_may_be_the_only_one_without_digits(compute_scores):
     assert compute_scores("rs7,age\n5,2\n", "term,risk\nage,1\nrs7,100\n") == [502]
 
 
-@pytest.mark.parametrize("prefix", ["x", "V"])
-@pytest.mark.parametrize("features", ["2,5\n", np.array([[2, 5]])], ids=["text", "array"])
-def test_bare_features_refuse_weights_with_permuted_positions(compute_scores, features, prefix):
-    weights = pd.Series({f"{prefix}1": 100, f"{prefix}0": 1})
+@pytest.mark.parametrize("prefix", ["x", "V", ""])
+def test_headerless_text_refuses_weights_with_permuted_positions(compute_scores, prefix):
+    features, weights = "2,5\n", pd.Series({f"{prefix}1": 100, f"{prefix}0": 1})
     with pytest.raises(InvalidInputError, match=r"Sort the weights.*column_names.*match_by_position"):
         compute_scores(features, weights, header=False)
     assert compute_scores(features, weights.sort_index(), header=False) == [502]

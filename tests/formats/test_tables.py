@@ -107,6 +107,7 @@ def test_series_is_one_column():
     "index", [None, pd.RangeIndex(5, 105, 2), [f"p{row}" for row in range(50)]], ids=type
 )
 def test_wide_parquet_is_read_in_bands(tmp_path, monkeypatch, max_memory_bytes, index):
+    monkeypatch.setattr(spools, "_UNCOUNTED_BYTES", 0)
     monkeypatch.setattr(spools, "DEFAULT_BUDGET", spools.MemoryBudget(max_memory_bytes))
     monkeypatch.setattr(parquet, "_BAND_BATCH_ROW_COUNT", 7)
     values = np.random.default_rng(0).integers(-(2**15), 2**15, (50, 400))

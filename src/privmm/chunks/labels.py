@@ -25,6 +25,10 @@ class Axis(NamedTuple):
     """Whether the weights have one column. It cannot hold IDs, so bare features need no complete match."""
     is_default: bool = False
     """Whether the labels are pandas' default index. Nobody chose it, so it proves only the same order."""
+    is_headerless: bool = False
+    """Whether the bare features are text, whose writer may have dropped their names."""
+    unread_names: tuple[str, ...] = ()
+    """The row ID column, index levels and partition keys of features. They are not stored."""
 
 
 class Refusals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -42,9 +46,13 @@ class Refusals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Raised for any weights: a column of values would give the same complete match as the row IDs."""
     ambiguous_features: str | None = None
     """Raised for any features: their first row may be a second header. In weights, it matches no feature."""
+    is_headerless_text: bool = False
+    """Such features refuse weights whose row IDs are permuted positions."""
 
     def create_feature_axis(self, labels: tuple[str, ...] | None) -> Axis:
-        return Axis(labels, self.undeclared_columns or self.ambiguous_features, self.unproven_columns)
+        undeclared = self.undeclared_columns or self.ambiguous_features
+        is_headerless = self.is_headerless_text and labels is None
+        return Axis(labels, undeclared, self.unproven_columns, is_headerless=is_headerless)
 
     def create_weight_axis(
         self, row_ids: tuple[str, ...] | None, shape: tuple[int, int], has_default_index: bool

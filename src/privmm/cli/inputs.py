@@ -22,6 +22,7 @@ _SCORING_FLAGS = {
     "tolerance": "--tolerance ERROR",
     "intercept": "--intercept NAME",
     "missing_weights": "--missing-weights zero",
+    "missing_features": "--missing-features zero",
     "fill_missing": "--fill-missing VALUE",
     "match_by_position": "--match-by-position",
     "allow_duplicate_ids": "--allow-duplicate-ids",

@@ -65,6 +65,9 @@ run_options = combine_options(
     add_option(
         "--missing-weights", type=click.Choice(["zero"]), help="For the features that a model does not list."
     ),
+    add_option(
+        "--missing-features", type=click.Choice(["zero"]), help="For the features that a cohort lacks."
+    ),
     match_by_position_option,
     allow_duplicate_ids_option,
     add_option(

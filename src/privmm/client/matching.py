@@ -7,17 +7,17 @@ from privmm.chunks.labels import Axis, is_matched_by_name
 from privmm.client.formats.names import check_unique_names, format_names, is_counter
 from privmm.errors import InvalidInputError
 
-_INTERCEPT_PATTERN = re.compile(r"[\W_]*(intercept|const(ant)?|cons|bias)[\W_]*", re.IGNORECASE)
-"""Selects only the advice of an error."""
-_POSITION_PATTERN = re.compile(r"[xXV]([0-9]{1,10})")
-"""The default names of scikit-learn and R."""
+INTERCEPT_PATTERN = re.compile(r"[\W_]*(intercept|const(ant)?|cons|bias)[\W_]*", re.IGNORECASE)
+"""Selects the advice of an error, and the rows that missing_features never drops."""
+_POSITION_PATTERN = re.compile(r"[xXV]?([0-9]{1,10})")
+"""The default names of pandas, scikit-learn and R."""
 _PARTITION_ADVICE = "List a key of key=value directories in partition_columns to make it a feature"
 
 
 def get_row_order(features: Axis, weights: Axis, match_by_position: bool) -> list[int] | None:
     """Return the index of each feature's weight row, or None if the rows are matched by position."""
     is_by_name, names, row_ids = is_matched_by_name(features, weights), features.labels, weights.labels
-    if names is None and row_ids and not match_by_position and _are_permuted_positions(row_ids):
+    if features.is_headerless and row_ids and not match_by_position and _are_permuted_positions(row_ids):
         raise InvalidInputError(
             f"The weights' row IDs ({format_names(row_ids)}) are positions in another order, and the "
             "features have no names. Sort the weights by position, give the features column_names, or set "
@@ -57,7 +57,7 @@ def _order_by_name(names: Sequence[str], row_ids: Sequence[str]) -> list[int]:
         problems.append(f"weight rows with no feature: {format_names(unused_ids)}")
     advice = "Use the same names in both"
     # Any other row without a feature may be a misspelt one, whose weight both options would misapply.
-    if len(unused_ids) < 2 and all(map(_INTERCEPT_PATTERN.fullmatch, unused_ids)):
+    if len(unused_ids) < 2 and all(map(INTERCEPT_PATTERN.fullmatch, unused_ids)):
         settings = [f"intercept={row_id!r}" for row_id in unused_ids]
         settings += ["missing_weights='zero' for a model of only some columns"] if missing_names else []
         advice += f". Or, in multiply or a batch, set {' and '.join(settings)}"

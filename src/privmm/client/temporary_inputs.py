@@ -14,11 +14,10 @@ from privmm.client.arguments import check_duration
 from privmm.client.connection import Connection
 from privmm.client.core import CoreClient
 from privmm.client.formats import ReadOptions
-from privmm.client.formats.source import translate_read_errors
 from privmm.client.job import Job
 from privmm.client.progress import Progress, open_progress
 from privmm.client.scoring.factors import Factor
-from privmm.client.scoring.models import remove_intercept
+from privmm.client.scoring.models import check_missing_features, remove_intercept
 from privmm.client.scoring.options import ScoringOptions
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.scoring.read_settings import apply_read_settings
@@ -43,11 +42,6 @@ class TemporaryJob(NamedTuple):
 def _create_factor(source: object, side: str, scoring: ScoringOptions) -> Factor:
     if isinstance(source, Matrix):
         scoring.check_stored_input(source, side)
-    if hasattr(source, "__arrow_c_stream__") and not hasattr(source, "shape"):
-        import pyarrow
-
-        with translate_read_errors(f"the {type(source).__name__}"):
-            source = pyarrow.table(source)  # Unlike a table, a stream may be readable only once.
     return Factor(side, source, side, getattr(scoring, f"{side}_options"))
 
 
@@ -63,11 +57,17 @@ def check_shapes(a: Matrix | UploadSource, b: Matrix | UploadSource) -> None:
         check_inner_dimension(a.shape[1] if isinstance(a, Matrix) else a.column_count, b_row_count)
 
 
-def _check_refusals(connection: Connection, features: Factor, weights: Factor, intercept: str | None) -> None:
+def _check_refusals(
+    connection: Connection, features: Factor, weights: Factor, scoring: ScoringOptions
+) -> None:
     """Raise the refusals that the uploaded matrices would not show. Only then are the weights read."""
     columns = features.read_axis(connection)
-    if columns.undeclared or columns.unproven or columns.reordered or weights.options.get("row_ids"):
-        is_matched_by_name(columns, remove_intercept(weights.read_axis(connection), intercept))
+    may_refuse = columns.undeclared or columns.unproven or columns.reordered or scoring.missing_features
+    if may_refuse or any(weights.options.get(name) for name in ("row_ids", "long")):
+        rows = remove_intercept(weights.read_axis(connection), scoring.intercept)
+        is_matched_by_name(columns, rows)
+        if scoring.missing_features:
+            check_missing_features(columns, rows, scoring)
 
 
 @contextlib.contextmanager
@@ -120,7 +120,7 @@ def open_temporary_job(
 
             sources = {features: open_input(features)}
             with explain_errors("features", "weights"):
-                _check_refusals(connection, features, weights, scoring.intercept)
+                _check_refusals(connection, features, weights, scoring)
             sources[weights] = open_input(weights)
             with explain_errors("features"):
                 check_shapes(*sources.values())

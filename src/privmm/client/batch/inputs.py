@@ -17,6 +17,7 @@ from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem
 from privmm.client.formats.directories import check_directory
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.source import ReadError, translate_read_errors
+from privmm.client.formats.streams import is_stream
 from privmm.client.formats.suffixes import get_suffix
 from privmm.client.scoring.factors import Factor
 from privmm.errors import InvalidInputError
@@ -74,7 +75,7 @@ class Input(Factor):
             return 0
         if isinstance(self.source, list | tuple):
             return 8 * sum(len(row) if hasattr(row, "__len__") else 1 for row in self.source)
-        if not hasattr(self.source, "shape"):
+        if is_stream(self.source) or self.options.get("long") or not hasattr(self.source, "shape"):
             return None
         return int(math.prod(self.source.shape) * getattr(getattr(self.source, "dtype", None), "itemsize", 8))
 
@@ -241,7 +242,7 @@ class InputListing:
                 raise InvalidInputError(f"a name in {self._side} must be a visible file's name, not {name!r}")
         inputs_by_id: dict[int, Input] = {}
         for name, source in sorted((str(name), source) for name, source in sources.items()):
-            if hasattr(source, "__next__"):
+            if hasattr(source, "__next__") and not is_stream(source):
                 raise InvalidInputError(
                     f"{self._side}[{name!r}] can be read only once: pass a function that opens it"
                 )

@@ -11,13 +11,12 @@ import itertools
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-import numpy as np
-
 from privmm.chunks.labels import Labels
 from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.inputs import Input
 from privmm.client.batch.plan import Product
-from privmm.client.scoring.preparation import Layout, Preparer
+from privmm.client.scoring.layouts import Layout
+from privmm.client.scoring.preparation import Preparer
 from privmm.client.scoring.sources import FixedWeights, ScaledLabels
 from privmm.client.upload import UploadSource
 from privmm.errors import InvalidInputError
@@ -27,7 +26,6 @@ MIN_MODEL_COUNT = 8
 MAX_MODEL_COLUMN_COUNT = 64
 MAX_PACK_COLUMN_COUNT = 2048
 MAX_PACK_ENTRY_COUNT = 1 << 25
-"""A pack is held in memory while it is uploaded."""
 
 
 class SmallModel(NamedTuple):
@@ -66,8 +64,10 @@ class _JoinedWeights(FixedWeights):
     """The models are all exact or all scaled alike, so the first one's fields describe every one."""
 
     def __init__(self, models: Sequence[FixedWeights]) -> None:
-        super().__init__(models[0].source, np.hstack([model.values for model in models]))
-        self.column_count = self.values.shape[1]
+        super().__init__(
+            models[0].source, models[0].row_count, [band for model in models for band in model.bands]
+        )
+        self.column_count = sum(model.column_count for model in models)
         self.value_bits = max(model.value_bits for model in models)
         self._models = models
 
@@ -163,7 +163,7 @@ class _Packer:
         models_by_dtype: dict[int, list[SmallModel]] = {}
         for weights in candidates:
             with contextlib.suppress(InvalidInputError):
-                source, _ = self._preparer.read_weights(weights, layout, max_model_width)
+                source = self._preparer.read_weights(weights, layout, max_model_width).source
                 if source.refusals.undeclared_columns:  # Only its own matrix can store the refusal.
                     continue
                 # Decimal inputs may be scaled or exact, by their values, so their widths must not count.

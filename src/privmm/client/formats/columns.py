@@ -1,9 +1,11 @@
 """Selection of the row ID column and the value columns, shared by every table format."""
 
 import re
+from collections import deque
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from numbers import Integral
+from typing import Any
 
 from privmm.client.formats.names import find_duplicates, format_names
 from privmm.client.formats.options import PartitionKey, ReadSettings, UntypedColumn, convert_to_list
@@ -38,10 +40,19 @@ class ColumnSelection:
     undeclared_rows: str | None = None
     unproven_rows: str | None = None
     ambiguous_features: str | None = None
+    unread_names: tuple[str, ...] = ()
     has_default_index: bool = False
-    """This and the three fields above it are those of MatrixReader."""
+    """This and the four fields above it are those of MatrixReader."""
     alternative_id_names: Sequence[str] = ()
     """Unused columns. If there are any, the row IDs must be unique to be written."""
+    label_indexes: dict[str, int] | None = None
+    """For a long table: its columns of row IDs and codes, unless they are partition keys."""
+
+    def add_labels(self, reader: MatrixReader, row_count: int, get_column: Callable[[int], Any]) -> None:
+        """Call it before each block is yielded."""
+        if reader.label_blocks is not None and row_count:
+            indexes = self.label_indexes or {}
+            reader.label_blocks.append({name: get_column(index) for name, index in indexes.items()})
 
     def create_reader(
         self, description: str, row_count: int | None, dtype_bits: int, read_blocks: BlockReader
@@ -59,6 +70,8 @@ class ColumnSelection:
         reader.row_ids, reader.row_id_name = None if self.id_index is None else [], self.id_name
         reader.undeclared_rows, reader.unproven_rows = self.undeclared_rows, self.unproven_rows
         reader.ambiguous_features, reader.has_default_index = self.ambiguous_features, self.has_default_index
+        reader.unread_names = self.unread_names
+        reader.label_blocks = None if self.label_indexes is None else deque()
         if self.alternative_id_names:
             reader.add_final_check(check_unique_ids)
         return reader
@@ -93,6 +106,8 @@ def select_columns(
         has_only_text: Replaces has_text for a column that does not hold the row IDs.
         counter_columns: Columns that only number the rows, so that nothing is lost if they are unused.
     """
+    if options.get("long"):
+        return _select_long_columns(description, names, options)
     ignored = {*_find_ignored_columns(description, names, options), *empty_columns}
     levels, columns = _split_index_levels(names, index_columns, ignored)
     id_column = options.get("id_column")
@@ -117,6 +132,7 @@ def select_columns(
     value_names = [names[index] for index in value_indexes]
     unused_names = find_unused_names(value_names, options)
     selection = ColumnSelection(id_index, id_name, value_indexes, value_names, unused_names)
+    selection.unread_names = tuple(names[index] for index in (*levels, *candidates))
     if id_column is None:
         read_indexes = {id_index, *(index for index in value_indexes if names[index] not in unused_names)}
         indexes = [*(level for level in levels if level not in counter_columns), *columns]
@@ -126,6 +142,19 @@ def select_columns(
             unread_names.append("FID")
         has_text_ids = id_index is not None and has_text(id_index)
         _restrict_default_ids(selection, description, has_text_ids, unread_names, options)
+    return selection
+
+
+def _select_long_columns(description: str, names: Sequence[str], options: ReadSettings) -> ColumnSelection:
+    *label_keys, value_key = convert_to_list(options["long"])
+    label_keys = [key for key in label_keys if key in names or key not in options.get("unused_keys", ())]
+    *label_indexes, index = (
+        _find_column(description, names, "long", key) for key in (*label_keys, value_key)
+    )
+    if duplicates := [name for name in find_duplicates(names) if name in (*label_keys, value_key)]:
+        raise InvalidInputError(f"{description} has several columns {duplicates[0]!r}. Rename one.")
+    selection = ColumnSelection(None, None, [index], [names[index]], set())
+    selection.label_indexes = dict(zip(label_keys, label_indexes, strict=True))
     return selection
 
 

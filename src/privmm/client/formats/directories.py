@@ -112,7 +112,8 @@ def _check_log(directory: Location, names: Collection[str]) -> None:
     if marker := next(filter(_TABLE_LOG_PATTERN.fullmatch, names), None):
         raise InvalidInputError(
             f"{directory} belongs to a table whose log says which files are current ({marker!r}), so its "
-            "files may hold deleted rows. Query the table, and export that snapshot to an empty directory."
+            "files may hold deleted rows. Query the table, and export that snapshot to an empty directory. "
+            "From Python, pass the Arrow Dataset or stream of the table's own library."
         )
 
 

@@ -5,6 +5,7 @@ from functools import partial
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from privmm.client.formats.columns import select_columns
@@ -59,9 +60,14 @@ def open_frame(frame: Any, options: ReadSettings) -> MatrixReader:
             values[~is_missing[:, column], column] = cells.dropna().astype(dtype)
         return np.ma.array(values, mask=is_missing)
 
+    def get_labels(rows: range, column: int) -> Any:
+        labels = pa.array(get_column(column).array[rows.start : rows.stop], from_pandas=True)
+        return labels.combine_chunks() if isinstance(labels, pa.ChunkedArray) else labels
+
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         for start in range(0, len(frame), layout.batch_row_count):
             rows = range(start, min(start + layout.batch_row_count, len(frame)))
+            selection.add_labels(reader, len(rows), partial(get_labels, rows))
             yield layout.convert_rows(reader, converter, rows, partial(get_values, rows))
 
     reader = layout.create_reader(len(frame), read_blocks)

@@ -29,6 +29,7 @@ from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.partitions import PartitionedTable
 from privmm.client.formats.pass_checks import add_competing_id_check, add_row_count_check, add_sha256_check
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, MatrixSource, translate_read_errors
+from privmm.client.formats.streams import SpooledStream, is_stream
 from privmm.client.formats.suffixes import (
     HDF5_SUFFIXES,
     INPUT_SUFFIXES,
@@ -78,16 +79,26 @@ def open_source(
     fill_value = read_fill_value(options.get("fill_missing"))
     if fractional_bits:
         options["expects_decimals"] = True
+    status: FileStatus | None = None
+    source = parse_location(source) if isinstance(source, str | os.PathLike) else source
+    description = str(source) if isinstance(source, Location) else f"the {type(source).__name__}"
+    source = SpooledStream(source) if is_stream(source) else source
+    needs_dtype_bits = not (value_bits or converter)
+
+    def open_reader(options: ReadSettings, resources: ExitStack) -> MatrixReader:
+        if isinstance(source, Location):
+            return _open_location(source, status, options, resources, needs_dtype_bits)
+        return _open_object(source, options)
+
     with ExitStack() as resources:
-        status = None
-        if isinstance(source, str | os.PathLike | Location):
-            location = parse_location(source)
-            with translate_read_errors(str(location)):
-                status = location.get_status()
-                reader = _open_location(location, status, options, resources, not (value_bits or converter))
-        else:
-            with translate_read_errors(f"the {type(source).__name__}"):
-                reader = _open_object(source, options)
+        with translate_read_errors(description):
+            status = source.get_status() if isinstance(source, Location) else None
+            if options.get("long") is None:
+                reader = open_reader(options, resources)
+            else:
+                from privmm.client.formats.long_tables import LongTable  # It imports pyarrow.
+
+                reader = LongTable(open_reader, {**options, "fill_missing": fill_value}).create_reader()
         apply_label_options(reader, options)
         if options.get("row_count") is not None:
             add_row_count_check(reader, options["row_count"])
@@ -134,10 +145,10 @@ def _open_object(source: Any, options: ReadSettings) -> MatrixReader:
         from privmm.client.formats.frames import open_frame
 
         return open_frame(pandas.DataFrame(source), options)
-    if hasattr(source, "__arrow_c_stream__"):
-        from privmm.client.formats.tables import open_arrow_stream
+    if isinstance(source, SpooledStream) or hasattr(source, "__arrow_c_stream__"):
+        from privmm.client.formats.tables import open_arrow_stream, open_arrow_table
 
-        return open_arrow_stream(source, options)
+        return (open_arrow_stream if isinstance(source, SpooledStream) else open_arrow_table)(source, options)
     if ("h5py", "Dataset") in classes:
         return open_hdf5_dataset(source, options)
     if "zarr" in library_names and hasattr(source, "dtype"):

@@ -21,6 +21,7 @@ class ReadOptions(TypedDict, total=False):
         header: Whether the first row holds column names (CSV, TSV).
         id_column: Name or zero-based index of the row ID column, or False for none (tables).
         ignore_columns: Names or zero-based indexes of columns to leave out (tables).
+        long: The columns of row IDs, codes and values in a table that has a row for each cell.
         row_names: Whether each row starts with a cell that the header does not name, as in R (CSV, TSV).
         skip_rows: Number of lines above the table (CSV, TSV).
         skip_empty_rows: Whether rows of empty cells are left out of a table without row IDs (CSV, TSV).
@@ -46,6 +47,7 @@ class ReadOptions(TypedDict, total=False):
     header: bool | None
     id_column: str | int | None
     ignore_columns: Sequence[str | int] | None
+    long: str | Sequence[str] | None
     row_names: bool | None
     skip_rows: int | None
     skip_empty_rows: bool | None
@@ -78,6 +80,7 @@ class ReadSettings(ReadOptions, total=False):
         listed_columns: Any other column of text is left out.
         omits_empty_columns: Whether an empty column counts as text for `listed_columns`.
         memory_budget: For the values that the reader holds beyond one block.
+        cache: Keeps what took a pass to learn, for later reads of the same source.
     """
 
     expects_decimals: bool
@@ -88,6 +91,7 @@ class ReadSettings(ReadOptions, total=False):
     listed_columns: Container[str] | None
     omits_empty_columns: bool
     memory_budget: MemoryBudget | None
+    cache: dict[str, Any]
 
 
 def convert_to_list(value: Any) -> list[Any]:

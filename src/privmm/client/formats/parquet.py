@@ -108,7 +108,8 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
     metadata, schema = readers.footer.metadata, readers.footer.schema_arrow
     is_rewritten = options.get("is_only_part") or _lacks_partition_key(str(status.location), schema)
     layout = ArrowLayout(str(status.location), schema, metadata.num_rows, options, is_rewritten)
-    band_width = _choose_band_width(status, metadata, len(layout.value_indexes), len(schema))
+    value_count = len(layout.value_indexes)
+    band_width = 0 if options.get("long") else _choose_band_width(status, metadata, value_count, len(schema))
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         rows = range(0)

@@ -2,10 +2,11 @@
 
 import math
 import re
+from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from decimal import Decimal, InvalidOperation
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -98,6 +99,9 @@ class PartitionedTable:
             unproven_rows=first.unproven_rows,
             unproven_columns=first.unproven_columns,
             ambiguous_features=first.ambiguous_features,
+            is_headerless_text=first.is_headerless_text,
+            unread_names=(*first.unread_names, *self._part_options["unused_keys"]),
+            label_blocks=None if first.label_blocks is None else deque(),
             min_row_count=first.row_count or 0,
         )
         return self._reader
@@ -174,6 +178,8 @@ class PartitionedTable:
             with resources:
                 for block in blocks:
                     row_count += len(block)
+                    if self._reader.label_blocks is not None:
+                        self._reader.label_blocks.append(_repeat_keys(part, len(block)) | table.pop_labels())
                     yield block
             _record_number_marks(paths_by_mark, table)
             if row_count and table.undeclared_rows:
@@ -224,6 +230,12 @@ class PartitionedTable:
                     order = _get_column_order(self._first, table)
                 block = block if order is None else block.take(order, axis=1)
                 yield np.hstack([block, constants.repeat(len(block), axis=0)]) if cells else block
+
+
+def _repeat_keys(part: Part, row_count: int) -> dict[str, Any]:
+    import pyarrow as pa  # The other formats do not need it.
+
+    return {key: pa.repeat(value, row_count) for key, value in part.keys.items()}
 
 
 def _has_rows(table: MatrixReader) -> bool:

@@ -1,6 +1,7 @@
 """The one-pass stream of integer row blocks that every reader provides."""
 
 import re
+from collections import deque
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass, field
@@ -51,12 +52,17 @@ class MatrixReader:
     reordered_labels: str | None = None
     """The field `reordered` of the matched Axis."""
     undeclared_rows: str | None = None
-    """This and the next five are the fields of Refusals. A reader may set them until its pass ends."""
+    """This and the next six are the fields of Refusals. A reader may set them until its pass ends."""
     undeclared_columns: str | None = None
     unproven_rows: str | None = None
     unproven_columns: str | None = None
     competing_row_ids: str | None = None
     ambiguous_features: str | None = None
+    is_headerless_text: bool = False
+    unread_names: tuple[str, ...] = ()
+    """That of Axis."""
+    label_blocks: deque[dict[str, Any]] | None = None
+    """For a long table: the Arrow arrays of row IDs and codes, by name, of each nonempty block."""
     min_row_count: int = 0
     """What the metadata shows without a read, if `row_count` is unknown."""
     sample_row_count: int | None = None
@@ -81,6 +87,10 @@ class MatrixReader:
             check()
 
         self.read_blocks = read_and_check
+
+    def pop_labels(self) -> dict[str, Any]:
+        assert self.label_blocks is not None
+        return self.label_blocks.popleft()
 
     def convert_block(
         self,
@@ -139,6 +149,7 @@ class MatrixSource:
             unproven_columns=reader.unproven_columns,
             competing_row_ids=reader.competing_row_ids,
             ambiguous_features=reader.ambiguous_features,
+            is_headerless_text=reader.is_headerless_text,
         )
 
     def require_complete_match(self, refusal: str) -> None:
@@ -147,7 +158,8 @@ class MatrixSource:
 
     def get_feature_axis(self) -> Axis:
         names = None if self.column_names is None else tuple(self.column_names)
-        return self.refusals.create_feature_axis(names)._replace(reordered=self._reader.reordered_labels)
+        axis = self.refusals.create_feature_axis(names)
+        return axis._replace(reordered=self._reader.reordered_labels, unread_names=self._reader.unread_names)
 
     def get_weight_axis(self) -> Axis:
         """Its labels are complete after the pass."""

@@ -15,6 +15,8 @@ from privmm.errors import PrivmmError
 
 _MAX_SLAB_BYTES = 32 << 20
 """Small arrays are copied to slabs, whose huge pages take a fifth of the time to allocate."""
+_UNCOUNTED_BYTES = 1 << 20
+"""Of each spool, so that thousands of small inputs do not take a file each."""
 
 
 class MemoryBudget:
@@ -73,7 +75,9 @@ class Spool:
 
     def _allocate_memory(self, size_bytes: int) -> NDArray[np.uint8] | None:
         with self._lock:
-            if size_bytes > len(self._free_slab):
+            if self._stored_bytes + size_bytes <= _UNCOUNTED_BYTES:
+                self._free_slab = np.empty(size_bytes, np.uint8)
+            elif size_bytes > len(self._free_slab):
                 array_count = max(1, min(self._stored_bytes, _MAX_SLAB_BYTES) // size_bytes)
                 if (slab := self._budget.try_allocate(array_count * size_bytes)) is None:
                     return None

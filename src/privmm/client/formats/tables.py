@@ -17,6 +17,7 @@ from privmm.client.formats.names import format_row_ids
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.provenance import FRACTIONAL_BITS_KEY
 from privmm.client.formats.source import READ_SIZE_BYTES, BlockReader, MatrixReader, check_unscaled
+from privmm.client.formats.streams import SpooledStream
 from privmm.client.formats.table_writers import ID_COLUMN_KEY
 from privmm.client.formats.values import IntegerBlock, ValueConverter, get_dtype_bits
 from privmm.errors import InvalidInputError
@@ -150,21 +151,40 @@ class ArrowLayout(TableLayout):
         for batch in batches:
             rows = range(start, start + batch.num_rows)
             self.add_row_ids(reader, rows, batch.column)
+            self.selection.add_labels(reader, len(rows), batch.column)
             yield self.convert_rows(reader, converter, rows, partial(get_batch_values, batch))
             start = rows.stop
 
 
-def open_arrow_stream(source: Any, options: ReadSettings) -> MatrixReader:
-    """Open a table or a column that implements the Arrow C stream interface."""
-    description = f"The {type(source).__name__}"
-    columns = pa.chunked_array(source) if len(getattr(source, "shape", ())) == 1 else None
+def open_arrow_table(source: Any, options: ReadSettings) -> MatrixReader:
+    """Open a table or a column in memory that implements the Arrow C stream interface."""
+    columns = pa.chunked_array(source) if len(source.shape) == 1 else None
     table = pa.table(source) if columns is None else pa.table([columns], [getattr(source, "name", "") or "0"])
-    layout = ArrowLayout(description, table.schema, table.num_rows, options, is_rewritten=True)
+    return _open_batches(f"The {type(source).__name__}", table.schema, len(table), table.to_batches, options)
+
+
+def open_arrow_stream(stream: SpooledStream, options: ReadSettings) -> MatrixReader:
+    stream.load()
+    return _open_batches(stream.description, stream.schema, stream.row_count, stream.iterate_batches, options)
+
+
+def _open_batches(
+    description: str,
+    schema: Any,
+    row_count: int,
+    read_batches: Callable[[], Iterable[Any]],
+    options: ReadSettings,
+) -> MatrixReader:
+    layout = ArrowLayout(description, schema, row_count, options, is_rewritten=True)
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
-        return layout.convert_batches(reader, converter, table.to_batches(layout.batch_row_count))
+        height = layout.batch_row_count
+        batches = (
+            batch.slice(row, height) for batch in read_batches() for row in range(0, len(batch), height)
+        )
+        return layout.convert_batches(reader, converter, batches)
 
-    reader = layout.create_reader(table.num_rows, read_blocks)
+    reader = layout.create_reader(row_count, read_blocks)
     return reader
 
 

@@ -16,6 +16,7 @@ from privmm.client.connection import Connection
 from privmm.client.formats import Location, MatrixSource, open_source, parse_location
 from privmm.client.formats.source import READ_SIZE_BYTES
 from privmm.client.formats.spools import MemoryBudget
+from privmm.client.formats.streams import SpooledStream, is_stream
 from privmm.client.formats.suffixes import TEXT_SUFFIXES, get_suffix
 from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter
 from privmm.client.pairing import read_manifest
@@ -41,6 +42,8 @@ class Factor:
         self.memory_budget: MemoryBudget | None = None
         self.choose_id_column: Callable[[], str | int | None] = lambda: None
         """For weights with unproven row IDs: returns the column of values that holds the features' names."""
+        self.uploaded_names: tuple[str, ...] | None = None
+        """The columns of the layout that the features share with other cohorts, if it is not their own."""
         self.axis: Axis | None = None
         """The matched axis, once a read has seen all of it."""
         self.refusals = Refusals()
@@ -49,6 +52,8 @@ class Factor:
         """Once set, every read fails with it."""
         self.is_cancelled = False
         """Ends each pass at its next block. Unlike `read_error`, it does not mark the input invalid."""
+        self._cache: dict[str, Any] = {}
+        """Shared with the copies of this object, and with its readers."""
         self._column_count = 0
         self._first_observations: dict[str, object] = {}
 
@@ -63,7 +68,8 @@ class Factor:
         return self.source.shape[1] if isinstance(self.source, Matrix) else self._column_count
 
     def load_source(self) -> Any:
-        return self.source() if callable(self.source) else self.source
+        source = self._cache.get("stream") or (self.source() if callable(self.source) else self.source)
+        return self._cache.setdefault("stream", SpooledStream(source)) if is_stream(source) else source
 
     def open_unchecked(self, as_float: bool, **overrides: Any) -> MatrixSource:
         """Open the source with `overrides` of its reader options. It is not compared with other reads."""
@@ -71,7 +77,7 @@ class Factor:
         expects_decimals = self.has_as_float and self.side == "weights"
         options |= {"expects_decimals": expects_decimals, "used_columns": self.used_columns}
         options |= {"is_weights": self.side == "weights", "listed_columns": self.listed_columns}
-        options |= {"memory_budget": self.memory_budget}
+        options |= {"memory_budget": self.memory_budget, "cache": self._cache}
         converter = FloatConverter() if as_float else None
         return open_source(self.load_source(), converter=converter, **(options | overrides))
 

@@ -139,14 +139,13 @@ def choose_factors(spreads: Floats, models: Iterable[Floats]) -> Floats:
     """
     weights = np.zeros(len(spreads))
     for model in models:
-        for start in range(0, model.shape[1], 256):
-            columns = np.abs(model[:, start : start + 256])
-            norms = (columns * spreads[:, None]).max(axis=0, initial=0)
-            norms = np.where(norms > 0, norms, columns.max(axis=0, initial=0))
-            is_used = columns.any(axis=1)
-            with np.errstate(over="ignore"):
-                columns /= np.where(norms > 0, norms, 1)
-            weights = np.maximum(weights, is_used * columns.max(axis=1).clip(1 / _MAX_FACTOR, _MAX_FACTOR))
+        columns = np.abs(model)
+        norms = (columns * spreads[:, None]).max(axis=0, initial=0)
+        norms = np.where(norms > 0, norms, columns.max(axis=0, initial=0))
+        is_used = columns.any(axis=1)
+        with np.errstate(over="ignore"):
+            columns /= np.where(norms > 0, norms, 1)
+        weights = np.maximum(weights, is_used * columns.max(axis=1).clip(1 / _MAX_FACTOR, _MAX_FACTOR))
     # The error is least if a feature and its weight both get the square root of their term.
     terms = np.where(spreads > 0, (weights * spreads).clip(_MIN_TERM_FRACTION, 1), 1)
     return np.where(weights > 0, np.ldexp(1.0, np.frexp(weights / np.sqrt(terms))[1]), 0.0)

@@ -1,16 +1,24 @@
-"""The alignment of a model's weights with features, with an intercept and weights that are not listed."""
+"""The alignment of a model's weights with features, with an intercept and names that only one side lists."""
 
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from privmm.chunks.labels import Axis, is_matched_by_name
-from privmm.client.formats.names import check_unique_names
-from privmm.client.matching import get_row_order
+from privmm.client.formats import MatrixSource
+from privmm.client.formats.names import check_unique_names, format_names
+from privmm.client.formats.spools import Spool, SpooledArray
+from privmm.client.matching import INTERCEPT_PATTERN, get_row_order
+from privmm.client.scoring.factors import iterate_blocks
 from privmm.client.scoring.options import ScoringOptions
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import check_inner_dimension
+from privmm.tolerance import Indexes
+
+_BAND_ENTRY_COUNT = 1 << 20
+_ZERO_ROW = -1
 
 
 def remove_intercept(rows: Axis, intercept: str | None) -> Axis:
@@ -19,33 +27,79 @@ def remove_intercept(rows: Axis, intercept: str | None) -> Axis:
     return rows._replace(labels=tuple(row_id for row_id in rows.labels if row_id != intercept))
 
 
-def _find_intercept(rows: Axis, scoring: ScoringOptions) -> NDArray[np.bool_]:
-    """Return the mask of the intercept's row."""
-    if rows.labels is None or (scoring.intercept not in rows.labels and scoring.missing_weights is None):
+def check_missing_features(columns: Axis, rows: Axis, scoring: ScoringOptions) -> None:
+    """Refuse a pair for which missing_features would hide a fault. `rows` lack the intercept."""
+    if not is_matched_by_name(columns, rows) and rows.labels != ():
+        raise InvalidInputError("missing_features needs features and weights that share a name")
+    names, row_ids = columns.labels or (), rows.labels or ()
+    absent_ids = set(row_ids).difference(names)
+    if unread_names := sorted(absent_ids.intersection(columns.unread_names)):
         raise InvalidInputError(
-            rows.undeclared
-            or f"the weights have no row with the ID {scoring.intercept!r}: add it, or change intercept"
+            f"the weights list {format_names(unread_names)}, which the features hold as row IDs or keys. "
+            "Set id_column or partition_columns to make it a feature, or list it in ignore_columns"
         )
-    check_unique_names(rows.labels, "weight row ID")
-    return np.array([row_id == scoring.intercept for row_id in rows.labels], bool)
+    kept_ids = [name for name in row_ids if name not in absent_ids or INTERCEPT_PATTERN.fullmatch(name)]
+    kept_ids += sorted(set(names).difference(row_ids)) if scoring.missing_weights else []
+    get_row_order(columns, Axis(tuple(kept_ids)), False)
 
 
-def align_weights(
-    columns: Axis, column_count: int, rows: Axis, values: NDArray[Any], scoring: ScoringOptions
-) -> NDArray[Any]:
-    """Return a row for each feature in order, followed by the intercept's. It may be `values` itself."""
-    intercepts = None
-    if scoring.intercept is not None:
-        is_intercept = _find_intercept(rows, scoring)
-        intercepts = values[is_intercept].sum(axis=0, dtype=values.dtype)
-        rows, values = remove_intercept(rows, scoring.intercept), values[~is_intercept]
-    is_by_name, row_ids = is_matched_by_name(columns, rows), rows.labels
+def _find_rows(columns: Axis, shape: tuple[int, int], rows: Axis, scoring: ScoringOptions) -> list[int]:
+    """Return the row of weights for each feature. `shape` has the counts of features and of such rows."""
+    is_by_name, names, row_ids = is_matched_by_name(columns, rows), columns.labels, rows.labels
+    if scoring.missing_features:  # The columns of all cohorts: check_missing_features judges each pair.
+        check_unique_names(row_ids or (), "weight row ID")
+        index_by_id = {row_id: index for index, row_id in enumerate(row_ids or ())}
+        return [index_by_id.get(name, _ZERO_ROW) for name in names or [""] * shape[0]]
     # A model that lists only its intercept shares no name with the features.
-    if scoring.missing_weights and columns.labels and row_ids is not None and (is_by_name or not row_ids):
+    if scoring.missing_weights and names and row_ids is not None and (is_by_name or not row_ids):
         listed_names = set(row_ids)
-        row_ids += tuple(name for name in columns.labels if name not in listed_names)
-        rows, values = Axis(row_ids), np.pad(values, ((0, len(row_ids) - len(values)), (0, 0)))
+        rows = Axis(row_ids + tuple(name for name in names if name not in listed_names))
     if (order := get_row_order(columns, rows, scoring.match_by_position)) is not None:
-        values = values[order]
-    check_inner_dimension(column_count, len(values))
-    return values if intercepts is None else np.vstack([values, intercepts])
+        return [index if index < shape[1] else _ZERO_ROW for index in order]
+    check_inner_dimension(*shape)
+    return list(range(shape[0]))
+
+
+class AlignedWeights:
+    """A row for each feature in order, followed by the intercept's. It is read in bands of columns."""
+
+    def __init__(
+        self, source: MatrixSource, columns: Axis, feature_count: int, scoring: ScoringOptions, spool: Spool
+    ) -> None:
+        self.source = source
+        self._width = 1 + _BAND_ENTRY_COUNT // max(1, feature_count, source.row_count or 0)
+        self._bands: list[list[SpooledArray]] = [[] for _ in range(0, source.column_count, self._width)]
+        for block in iterate_blocks(source):
+            for index, band in enumerate(self._bands):
+                band.append(spool.store_array(block[:, index * self._width : (index + 1) * self._width]))
+        rows, indexes, intercept_rows = source.get_weight_axis(), list(range(source.row_count or 0)), []
+        source.row_ids = None  # They are used up, and take more memory than a column of weights.
+        if (intercept := scoring.intercept) is not None:
+            if rows.labels is None or (intercept not in rows.labels and scoring.missing_weights is None):
+                raise InvalidInputError(
+                    rows.undeclared
+                    or f"the weights have no row with the ID {intercept!r}: add it, or change intercept"
+                )
+            check_unique_names(rows.labels, "weight row ID")
+            has_row = intercept in rows.labels
+            intercept_rows = [indexes.pop(rows.labels.index(intercept)) if has_row else _ZERO_ROW]
+        shape = (feature_count, len(indexes))
+        order = _find_rows(columns, shape, remove_intercept(rows, intercept), scoring)
+        self._order = np.array([*np.array([*indexes, _ZERO_ROW])[order], *intercept_rows], np.intp)
+        self.shape = (len(self._order), source.column_count)
+
+    def iterate_bands(
+        self, is_needed: NDArray[np.bool_] | None = None
+    ) -> Iterator[tuple[slice, NDArray[Any]]]:
+        """Yield the columns and a copy of each band, or of those in which a column `is_needed`."""
+        for index, band in enumerate(self._bands):
+            columns = slice(index * self._width, min((index + 1) * self._width, self.shape[1]))
+            if is_needed is None or is_needed[columns].any():
+                zeros = np.zeros((1, columns.stop - columns.start), self.source.dtype)
+                yield columns, np.concatenate([*(array[:] for array in band), zeros])[self._order]
+
+    def read_columns(self, indexes: Indexes) -> NDArray[Any]:
+        """`indexes` are ascending."""
+        is_needed = np.isin(np.arange(self.shape[1]), indexes)
+        parts = [band[:, is_needed[columns]] for columns, band in self.iterate_bands(is_needed)]
+        return np.hstack([np.empty((self.shape[0], 0), self.source.dtype), *parts])

@@ -30,6 +30,7 @@ class ScoringKeywords(TypedDict, total=False):
             width, sign included.
         intercept: The ID of the weight row that is added to every score.
         missing_weights: "zero" gives a weight of 0 to each feature that a model does not list.
+        missing_features: "zero" gives a value of 0 to each feature that a cohort lacks.
         match_by_position: Accept a table of weights that holds none of the features' names.
         allow_duplicate_ids: Accept a row ID that occurs in two part files of one table.
         fill_missing: Replaces each missing feature value, as in ReadOptions.
@@ -49,6 +50,7 @@ class ScoringKeywords(TypedDict, total=False):
     precision_bits: int | None
     intercept: str | None
     missing_weights: Literal["zero"] | None
+    missing_features: Literal["zero"] | None
     match_by_position: bool
     allow_duplicate_ids: bool
     fill_missing: float | str | Mapping[str, float] | None
@@ -80,10 +82,12 @@ class ScoringOptions:
         self.intercept, self.missing_weights = keywords.get("intercept"), keywords.get("missing_weights")
         if not isinstance(self.intercept, str | None):
             raise InvalidInputError(f"intercept must be the ID of a weight row, not {self.intercept!r}")
-        if self.missing_weights not in (None, "zero"):
-            raise InvalidInputError(f"missing_weights must be 'zero' or None, not {self.missing_weights!r}")
+        self.missing_features = keywords.get("missing_features")
+        for name in ("missing_weights", "missing_features"):
+            if (value := getattr(self, name)) not in (None, "zero"):
+                raise InvalidInputError(f"{name} must be 'zero' or None, not {value!r}")
         self.intercept = None if self.intercept is None else str(self.intercept)  # Not a numpy.str_.
-        self.changes_model = self.intercept is not None or self.missing_weights is not None
+        self.changes_model = self.intercept is not None or bool(self.missing_weights or self.missing_features)
         self.allows_scaling = self.as_float and all(
             options["fractional_bits"] is None for options in (self.features_options, self.weights_options)
         )
@@ -114,14 +118,16 @@ class ScoringOptions:
             ):
                 names.append(name)
         names += ["intercept"] if self.intercept is not None else []
-        names += ["missing_weights"] if self.missing_weights is not None and side == "weights" else []
+        if side == "weights":
+            names += [name for name in ("missing_weights", "missing_features") if getattr(self, name)]
         if names:
             raise InvalidInputError(
                 f"the {side} are already uploaded, so {names[0]} cannot apply: pass their source, or omit it"
             )
 
     def describe_model(self) -> object:
-        return self.intercept, self.missing_weights, self.match_by_position, self.precision_bits
+        missing = self.missing_weights, self.missing_features
+        return self.intercept, missing, self.match_by_position, self.precision_bits
 
     def list_job_settings(self) -> list[tuple[str, object]]:
         """Return the settings beside the inputs that a job depends on, except those that are unset."""
@@ -130,6 +136,7 @@ class ScoringOptions:
             "result_bits": self.result_bits,
             "intercept": self.intercept,
             "missing_weights": self.missing_weights,
+            "missing_features": self.missing_features,
             "match_by_position": self.match_by_position or None,
             "precision_bits": self._precision_bits,
         }

@@ -1,33 +1,36 @@
 """Turns the inputs of `multiply` or of a batch into the matrices to upload.
 
-Without an intercept, unlisted weights or scaling, each input is uploaded as it is. Otherwise the weights
-are aligned here, once for each layout of features, so that a feature and its weights get the same scale.
+Without an intercept, unlisted names, scaling or cohorts in several orders, each input is uploaded as it is.
+Otherwise the weights are aligned here, once for each layout of features, so that a feature and its weights
+get the same scale.
 """
 
 import contextlib
 import functools
 import hashlib
+import math
 import threading
 from collections.abc import Callable, Generator, Iterator, Sequence
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
-from numpy.typing import NDArray
+import numpy as np
 
 from privmm.chunks.labels import Axis
+from privmm.chunks.manifests import Matrix
 from privmm.client.connection import Connection
-from privmm.client.formats import MatrixSource
+from privmm.client.formats.spools import Spool
 from privmm.client.job import Job
 from privmm.client.scoring.conversion import ScoreSettings
 from privmm.client.scoring.factors import Factor, read_values
 from privmm.client.scoring.feature_scales import CohortProfile
-from privmm.client.scoring.models import align_weights
+from privmm.client.scoring.layouts import Layout, share_layouts
+from privmm.client.scoring.models import AlignedWeights
 from privmm.client.scoring.modes import Mode
 from privmm.client.scoring.options import DEFAULT_PRECISION_BITS, ScoringOptions
 from privmm.client.scoring.recomputation import Inputs
 from privmm.client.scoring.rereading import CohortCache
 from privmm.client.scoring.shared_scales import (
-    Model,
     SharedScales,
     choose_scales,
     clear_intercept,
@@ -49,15 +52,6 @@ _MAX_CACHED_WEIGHT_BYTES = 256 << 20
 ResultT = TypeVar("ResultT")
 
 
-class Layout(NamedTuple):
-    """What the weights must be aligned with."""
-
-    column_count: int
-    column_names: tuple[str, ...] | None
-    needs_complete_match: bool
-    """Whether the coordinator accepts the features only with weights that have their names."""
-
-
 class Preparer:
     """Thread-safe. `features` and `weights` are all those of the batch, in the same order in every part."""
 
@@ -73,7 +67,7 @@ class Preparer:
         self._features, self._weights = features, weights
         self._results: dict[object, Any] = {}
         self._layouts: dict[Layout, Layout] = {}
-        self._cached_weights: dict[tuple[Factor, Layout], tuple[MatrixSource, NDArray[Any]]] = {}
+        self._cached_weights: dict[tuple[Factor, Layout], AlignedWeights] = {}
         self._cached_bytes = 0
         self._lock = threading.RLock()
         self._cohort_cache = CohortCache(scoring.intercept)
@@ -84,6 +78,12 @@ class Preparer:
 
     @property
     def is_active(self) -> bool:
+        return self._changes_values or self._memoize(
+            "reorders", lambda: any(own != shared for own, shared in self._get_shared_layouts().items())
+        )
+
+    @property
+    def _changes_values(self) -> bool:
         return self._scoring.changes_model or self.mode.is_scaled
 
     def get_variant(self, features: Factor) -> str:
@@ -132,17 +132,18 @@ class Preparer:
             yield source
 
     def prepare_weights(self, weights: Factor, features: Factor) -> FixedWeights:
-        """Return `weights` in memory, with a row for each of the features in order."""
+        """Return `weights` with a row for each of the features in order."""
         layout = self.get_layout(features)
         factors = self._get_factors(layout)
-        source, values = self.read_weights(weights, layout)
+        aligned, spool = self.read_weights(weights, layout), Spool(weights.memory_budget)
+        source, row_count = aligned.source, aligned.shape[0]
+        bands = (band for _, band in aligned.iterate_bands())
         if self._is_scaled(weights):
-            values = values if factors is None else clear_intercept(values, self._scoring)
-            prepared: FixedWeights = ScaledWeights(
-                source, values, factors, self.mode.get_integer_range(len(values))
-            )
+            bands = bands if factors is None else (clear_intercept(band, self._scoring) for band in bands)
+            limits = self.mode.get_integer_range(row_count)
+            prepared: FixedWeights = ScaledWeights(source, row_count, bands, factors, limits, spool)
         else:
-            prepared = FixedWeights(source, values)
+            prepared = FixedWeights(source, row_count, [[spool.store_array(band)] for band in bands])
             min_value_bits = self.mode.get_min_value_bits(weights, source.column_count)
             prepared.value_bits = max(source.value_bits, min_value_bits)
         if layout.needs_complete_match:
@@ -159,10 +160,11 @@ class Preparer:
             if not self.is_active:
                 yield UploadSource(source)
             elif is_scaled:
-                limits = self.mode.get_integer_range(source.column_count + (intercept is not None))
-                yield ScaledFeatures(source, intercept, centres, factors, limits)
+                inner_count = self.get_layout(features).column_count + (intercept is not None)
+                limits = self.mode.get_integer_range(inner_count)
+                yield ScaledFeatures(source, features, intercept, centres, factors, limits)
             else:
-                yield FixedFeatures(source, intercept)
+                yield FixedFeatures(source, features, intercept)
 
     @contextlib.contextmanager
     def _open_weights(self, weights: Factor, features: Factor) -> Iterator[UploadSource]:
@@ -192,45 +194,72 @@ class Preparer:
             raise InvalidInputError(columns.undeclared)
         if self._scoring.intercept in (columns.labels or ()):
             raise InvalidInputError(f"the features have a column {self._scoring.intercept!r}: omit intercept")
-        layout = Layout(features.column_count, columns.labels, columns.unproven is not None)
+        is_unproven = columns.unproven is not None
+        layout = Layout(features.column_count, columns.labels, is_unproven, columns.is_headerless)
         return self._layouts.setdefault(layout, layout)
 
+    def _get_own_layout(self, features: Factor) -> Layout:
+        return self._memoize(("own layout", features), lambda: self._read_layout(features))
+
+    def _can_share_layout(self, features: Factor) -> bool:
+        """A function is not called early for that alone, because a call may load the whole cohort."""
+        is_readable = self._changes_values or not callable(features.source)
+        return len(self._features) > 1 and is_readable and not isinstance(features.source, Matrix)
+
+    def _get_shared_layouts(self) -> dict[Layout, Layout]:
+        def read_layouts() -> Iterator[Layout]:
+            for features in filter(self._can_share_layout, self._features):
+                with contextlib.suppress(InvalidInputError):
+                    yield self._get_own_layout(features)
+
+        return self._memoize(
+            "layouts", lambda: share_layouts(read_layouts(), bool(self._scoring.missing_features))
+        )
+
     def get_layout(self, features: Factor) -> Layout:
-        return self._memoize(("layout", features), lambda: self._read_layout(features))
+        def choose_layout() -> Layout:
+            own = self._get_own_layout(features)
+            if (
+                not self._can_share_layout(features)
+                or (shared := self._get_shared_layouts().get(own, own)) == own
+            ):
+                return own
+            features.uploaded_names = shared.column_names
+            return self._layouts.setdefault(shared, shared)
+
+        return self._memoize(("layout", features), choose_layout)
 
     def _read_floats(self, factor: Factor, features: Factor) -> Floats:
         if factor.side == "weights" and self.is_active:
-            return self._align_weights(factor, self.get_layout(features), as_float=True)[1]
+            aligned = self._align_weights(factor, self.get_layout(features), as_float=True)
+            return aligned.read_columns(np.arange(aligned.shape[1]))
         with factor.open_source(as_float=True) as source:
-            return read_values(FixedFeatures(source, self._scoring.intercept))
+            return read_values(FixedFeatures(source, factor, self._scoring.intercept))
 
     def _align_weights(
         self, weights: Factor, layout: Layout, as_float: bool, max_column_count: int | None = None
-    ) -> tuple[MatrixSource, NDArray[Any]]:
+    ) -> AlignedWeights:
+        # The layout serves many cohorts. The check of each pair has the refusal that names its features.
+        columns = Axis(layout.column_names, is_headerless=layout.is_headerless)
         with weights.open_source(as_float) as source:
             if max_column_count is not None and not 0 < source.column_count <= max_column_count:
                 raise InvalidInputError(f"the weights do not have 1 to {max_column_count} columns")
-            values = read_values(source)
-        # The layout serves many cohorts. The check of each pair has the refusal that names its features.
-        columns = Axis(layout.column_names)
-        return source, align_weights(
-            columns, layout.column_count, source.get_weight_axis(), values, self._scoring
-        )
+            spool = Spool(weights.memory_budget)
+            return AlignedWeights(source, columns, layout.column_count, self._scoring, spool)
 
     def read_weights(
         self, weights: Factor, layout: Layout, max_column_count: int | None = None
-    ) -> tuple[MatrixSource, NDArray[Any]]:
+    ) -> AlignedWeights:
         """Packing and the choice of scales read a model before its upload does, so small ones are cached."""
         if (cached := self._cached_weights.get((weights, layout))) is not None:
             return cached
-        source, values = self._align_weights(weights, layout, self._is_scaled(weights), max_column_count)
-        source.row_ids = None  # They are used up, and take more memory than a column of weights.
+        aligned = self._align_weights(weights, layout, self._is_scaled(weights), max_column_count)
         with self._lock:
-            self._cached_bytes += values.nbytes
+            self._cached_bytes += math.prod(aligned.shape) * aligned.source.dtype.itemsize
             is_reused = self.mode.scales_every_input or max_column_count is not None
             if is_reused and self._cached_bytes <= _MAX_CACHED_WEIGHT_BYTES:
-                self._cached_weights[weights, layout] = source, values
-        return source, values
+                self._cached_weights[weights, layout] = aligned
+        return aligned
 
     def _get_profile(self, features: Factor) -> CohortProfile:
         return self._memoize(("profile", features), lambda: read_profile(features, self._scoring.intercept))
@@ -238,16 +267,18 @@ class Preparer:
     def _read_inputs(
         self, features: Factor, weights: Factor, row_count: int, height: int
     ) -> Generator[Inputs]:
-        source, values = self.read_weights(weights, self.get_layout(features))
+        aligned = self.read_weights(weights, self.get_layout(features))
         weights.check_unchanged()
-        for block, exactness in self._cohort_cache.iterate_blocks(features, (row_count, len(values)), height):
-            yield Inputs(block, values, exactness, source.converter.get_exactness())
+        for block, exactness in self._cohort_cache.iterate_blocks(
+            features, (row_count, aligned.shape[0]), height
+        ):
+            yield Inputs(block, aligned, exactness)
 
     def _read_sample(self, features: Factor, weights: Factor, row_count: int, height: int) -> Inputs:
-        source, values = self.read_weights(weights, self.get_layout(features))
+        aligned = self.read_weights(weights, self.get_layout(features))
         weights.check_unchanged()
         sample, exactness = self._cohort_cache.get_sample(features, row_count, height)
-        return Inputs(sample, values, exactness, source.converter.get_exactness())
+        return Inputs(sample, aligned, exactness)
 
     def _get_factors(self, layout: Layout) -> Floats | None:
         """Return None if the features keep their units."""
@@ -256,11 +287,10 @@ class Preparer:
     def _get_scales(self, layout: Layout) -> SharedScales:
         """An invalid input has no say: its upload reports the error."""
 
-        def read_models() -> Iterator[Model]:
+        def read_models() -> Iterator[tuple[Factor, AlignedWeights]]:
             for weights in self._weights:
                 with contextlib.suppress(InvalidInputError):
-                    source, values = self.read_weights(weights, layout)
-                    yield Model(weights, values, not source.max_rounding_error)
+                    yield weights, self.read_weights(weights, layout)
 
         def read_scales() -> SharedScales:
             cohorts = {}

@@ -10,9 +10,13 @@ from collections.abc import Callable, Sequence
 from privmm.chunks.manifests import Matrix
 from privmm.client.formats import MatrixSource
 from privmm.client.formats.names import is_counter
+from privmm.client.formats.spools import MemoryBudget
 from privmm.client.scoring.factors import Factor, iterate_blocks
 from privmm.client.scoring.options import ScoringOptions
 from privmm.errors import InvalidInputError
+
+_SPOOL_MEMORY_FRACTION = 0.3
+"""Half of client_memory is for products, and the rest for the interpreter and blocks in transit."""
 
 
 class UsedColumns:
@@ -82,11 +86,15 @@ def _choose_id_column(weights: Factor, get_name_sets: Callable[[], set[frozenset
 
 
 def apply_read_settings(
-    scoring: ScoringOptions, features: Sequence[Factor], weights: Sequence[Factor]
+    scoring: ScoringOptions,
+    features: Sequence[Factor],
+    weights: Sequence[Factor],
+    client_memory: int | None = None,
 ) -> None:
     """Call it before any read. With missing_weights, a column that no model lists is then read as 0."""
+    budget = MemoryBudget(int(_SPOOL_MEMORY_FRACTION * client_memory)) if client_memory else None
     for factor in (*features, *weights):
-        factor.has_as_float = scoring.as_float
+        factor.has_as_float, factor.memory_budget = scoring.as_float, budget
     # The copies prevent reference cycles, which would keep the inputs in memory after the call.
     get_name_sets = functools.cache(functools.partial(_read_name_sets, list(map(copy.copy, features))))
     for factor in weights:

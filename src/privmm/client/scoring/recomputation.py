@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from privmm.client.formats.values import Exactness
 from privmm.client.scoring.feature_scales import EPSILON
+from privmm.client.scoring.models import AlignedWeights
 from privmm.errors import InvalidInputError
 from privmm.tolerance import RELATIVE_LIMIT, Floats, Indexes, bound_spreads
 
@@ -21,9 +22,12 @@ class Inputs(NamedTuple):
     """Some rows of features, and the aligned weights, both with the intercept."""
 
     features: Floats
-    weights: Floats
+    weights: AlignedWeights
     features_exactness: Exactness
-    weights_exactness: Exactness
+
+    @property
+    def weights_exactness(self) -> Exactness:
+        return self.weights.source.converter.get_exactness()
 
     @property
     def is_exact(self) -> bool:
@@ -55,9 +59,23 @@ def recompute_scores(
 
     A score whose float64 sum may miss both its column's limit and RELATIVE_LIMIT is summed in fractions.
     """
+    for columns, band in inputs.weights.iterate_bands(np.asarray(is_selected.any(axis=0))):
+        _recompute_band(
+            inputs, band, scores[:, columns], bounds[:, columns], is_selected[:, columns], limits[columns]
+        )
+
+
+def _recompute_band(
+    inputs: Inputs,
+    band: Floats,
+    scores: Floats,
+    bounds: Floats,
+    is_selected: NDArray[np.bool_],
+    limits: Floats,
+) -> None:
     rows, columns = np.flatnonzero(is_selected.any(axis=1)), np.flatnonzero(is_selected.any(axis=0))
-    used = np.flatnonzero(inputs.weights[:, columns].any(axis=1))
-    features, weights = inputs.features[np.ix_(rows, used)], inputs.weights[np.ix_(used, columns)]
+    used = np.flatnonzero(band[:, columns].any(axis=1))
+    features, weights = inputs.features[np.ix_(rows, used)], band[np.ix_(used, columns)]
     is_needed = is_selected[np.ix_(rows, columns)]
     values, term_sums = features @ weights, _get_magnitudes(features) @ _get_magnitudes(weights)
     errors = (len(weights) + 2 + 2 * (not inputs.is_exact)) * EPSILON * term_sums
@@ -74,8 +92,14 @@ def recompute_scores(
 
 def recompute_spreads(inputs: Inputs, columns: Indexes) -> Floats:
     """Return lower bounds on the spreads of `columns`. Equal float64 features count as equal."""
-    used = np.flatnonzero(inputs.weights[:, columns].any(axis=1))
-    features, weights = inputs.features[:, used], inputs.weights[np.ix_(used, columns)]
+    is_needed = np.isin(np.arange(inputs.weights.shape[1]), columns)
+    bands = inputs.weights.iterate_bands(is_needed)
+    return np.concatenate([_bound_band_spreads(inputs, band[:, is_needed[part]]) for part, band in bands])
+
+
+def _bound_band_spreads(inputs: Inputs, band: Floats) -> Floats:
+    used = np.flatnonzero(band.any(axis=1))
+    features, weights = inputs.features[:, used], band[used]
     centres = np.sort(features, axis=0)[len(features) // 2]
     deviations = features - centres
     errors = (len(weights) + 4) * _get_magnitudes(deviations)

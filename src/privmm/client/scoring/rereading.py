@@ -8,6 +8,7 @@ from collections.abc import Generator
 
 import numpy as np
 
+from privmm.client.formats.spools import Spool, SpooledArray
 from privmm.client.formats.values import Exactness
 from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.sources import FixedFeatures
@@ -18,6 +19,7 @@ _MAX_CACHED_COHORT_BYTES = 256 << 20
 _CACHED_SAMPLE_COUNT = 4
 
 Values = tuple[Floats, Exactness]
+_SpooledValues = tuple[SpooledArray, Exactness]
 
 
 class CohortCache:
@@ -26,8 +28,8 @@ class CohortCache:
     def __init__(self, intercept: str | None) -> None:
         self._intercept = intercept
         self._lock = threading.Lock()
-        self._cohorts: dict[tuple[Factor, int], list[Values]] = {}
-        self._samples: dict[Factor, Values] = {}
+        self._cohorts: dict[tuple[Factor, int], list[_SpooledValues]] = {}
+        self._samples: dict[Factor, _SpooledValues] = {}
 
     def iterate_blocks(self, features: Factor, shape: tuple[int, int], height: int) -> Generator[Values]:
         if 8 * shape[0] * shape[1] > _MAX_CACHED_COHORT_BYTES:
@@ -35,9 +37,12 @@ class CohortCache:
             return
         with self._lock:
             if (features, height) not in self._cohorts:
-                self._cohorts = {(features, height): list(self._read_blocks(features, height))}
+                spool, values = Spool(features.memory_budget), self._read_blocks(features, height)
+                self._cohorts = {
+                    (features, height): [(spool.store_array(block), exactness) for block, exactness in values]
+                }
             blocks = self._cohorts[features, height]
-        yield from blocks
+        yield from ((block[:], exactness) for block, exactness in blocks)
 
     def get_sample(self, features: Factor, row_count: int, height: int) -> Values:
         """Return the rows that define the spreads."""
@@ -51,11 +56,15 @@ class CohortCache:
                 if start != row_count:
                     raise InvalidInputError("the features changed while they were read")
                 self._samples = dict(list(self._samples.items())[1 - _CACHED_SAMPLE_COUNT :])
-                self._samples[features] = np.concatenate(parts), exactness
-            return self._samples[features]
+                self._samples[features] = (
+                    Spool(features.memory_budget).store_array(np.concatenate(parts)),
+                    exactness,
+                )
+            sample, exactness = self._samples[features]
+        return sample[:], exactness
 
     def _read_blocks(self, features: Factor, height: int) -> Generator[Values]:
         with features.open_source(as_float=True) as source:
-            for block in FixedFeatures(source, self._intercept).iterate_blocks(height):
+            for block in FixedFeatures(source, features, self._intercept).iterate_blocks(height):
                 yield block, source.converter.get_exactness()
         features.check_unchanged()

@@ -16,19 +16,13 @@ from privmm.client.scoring.feature_scales import (
     estimate_spreads,
     is_disputed,
 )
+from privmm.client.scoring.models import AlignedWeights
 from privmm.client.scoring.options import ScoringOptions
 from privmm.client.scoring.sources import FixedFeatures
 from privmm.tolerance import Floats, select_evenly
 
 _SAMPLE_ENTRY_COUNT = 1 << 22
 """Of the first rows of each cohort, and of all weights together."""
-
-
-class Model(NamedTuple):
-    factor: Factor
-    weights: Floats
-    """Aligned with the features, and followed by the intercept's row."""
-    is_exact: bool
 
 
 class SharedScales(NamedTuple):
@@ -42,7 +36,7 @@ class SharedScales(NamedTuple):
 def read_profile(features: Factor, intercept: str | None) -> CohortProfile:
     with features.open_source(as_float=True) as source:
         rows = source.read_first_rows(1 + _SAMPLE_ENTRY_COUNT // max(1, source.column_count))
-        padded = FixedFeatures(source, intercept)
+        padded = FixedFeatures(source, features, intercept)
     features.check_unchanged()
     return create_profile(padded.arrange_columns(rows) if len(rows) else np.zeros((1, padded.column_count)))
 
@@ -57,16 +51,19 @@ def choose_scales(
     inner_count: int,
     cohorts: Mapping[Factor, CohortProfile],
     model_count: int,
-    read_models: Callable[[], Iterable[Model]],
+    read_models: Callable[[], Iterable[tuple[Factor, AlignedWeights]]],
 ) -> SharedScales:
     """Read the models twice, or once for a single cohort."""
     profiles, offsets = list(cohorts.values()), dict[tuple[Factor, Factor], Offsets]()
 
     def read_weights() -> Iterator[Floats]:
-        for factor, weights, is_exact in read_models():
-            pairs = [(features, factor) for features in cohorts]
-            offsets.update(zip(pairs, compute_offsets(profiles, weights, is_exact), strict=True))
-            yield clear_intercept(weights, scoring)
+        for factor, weights in read_models():
+            is_exact, parts = not weights.source.max_rounding_error, [np.empty((len(profiles), 3, 0))]
+            for _, band in weights.iterate_bands():
+                parts.append(np.reshape(compute_offsets(profiles, band, is_exact), (-1, 3, band.shape[1])))
+                yield clear_intercept(band, scoring)
+            for features, fields in zip(cohorts, np.concatenate(parts, axis=2), strict=True):
+                offsets[features, factor] = Offsets(*fields)
 
     # Workers can decode a public input, so its scales must not depend on the private one.
     are_features_public = scoring.features_options["public"]
@@ -74,7 +71,7 @@ def choose_scales(
     samples = [np.empty((inner_count, 0))]
     if len(usable_profiles) > 1 and not are_features_public:
         width = max(1, _SAMPLE_ENTRY_COUNT // max(1, inner_count * model_count))
-        samples += [weights[:, select_evenly(weights.shape[1], width)] for _, weights, _ in read_models()]
+        samples += [model.read_columns(select_evenly(model.shape[1], width)) for _, model in read_models()]
     spreads = estimate_spreads(usable_profiles, np.hstack(samples))
     factors = choose_factors(spreads, read_weights())
     factors = choose_standardising_factors(spreads) if are_features_public else factors

@@ -1,7 +1,7 @@
 """Features and weights as they are uploaded, after their alignment and scaling."""
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import msgspec
@@ -11,12 +11,15 @@ from numpy.typing import NDArray
 from privmm.chunks.labels import Labels, Refusals
 from privmm.chunks.scales import BOUND_DTYPE
 from privmm.client.formats import MatrixSource
+from privmm.client.formats.bands import Band, assemble_rows
 from privmm.client.formats.source import regroup_rows
+from privmm.client.formats.spools import Spool
+from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.scaling import IntegerRange, compute_error_bounds, round_rows
 from privmm.client.upload import UploadSource
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import Scaling, Underflow
-from privmm.tolerance import Floats
+from privmm.tolerance import Floats, Indexes
 
 _TILE_ENTRY_COUNT = 1 << 16
 """Fits in the L2 cache. With fewer, the calls of NumPy dominate."""
@@ -45,11 +48,17 @@ def _describe_scaling(scaling: Scaling, source: MatrixSource, is_rounded: bool) 
 
 
 class FixedFeatures(UploadSource):
-    """Appends the intercept's column of ones, if `intercept` names one."""
+    """Has the columns `features.uploaded_names`, and the intercept's column of ones if `intercept` is set."""
 
-    def __init__(self, source: MatrixSource, intercept: str | None) -> None:
+    def __init__(self, source: MatrixSource, features: Factor, intercept: str | None) -> None:
         super().__init__(source)
-        self._intercept = intercept
+        self._intercept, self._names = intercept, features.uploaded_names
+        self._source_columns: Indexes | None = None
+        """For each of those names, its column in the source, or -1."""
+        if self._names is not None:
+            indexes = {name: index for index, name in enumerate(source.column_names or ())}
+            self._source_columns = np.array([indexes.get(name, -1) for name in self._names])
+            self.column_count = len(self._names)
         self.column_count += intercept is not None
         if (
             intercept is not None
@@ -65,6 +74,9 @@ class FixedFeatures(UploadSource):
 
     def arrange_columns(self, block: NDArray[Any], out: NDArray[Any] | None = None) -> NDArray[Any]:
         """Return the rows `block` of the source with the columns that are uploaded, in `out` if given."""
+        if self._source_columns is not None:
+            block = block.take(self._source_columns, axis=1)
+            block[:, self._source_columns < 0] = 0
         if out is None:
             if self._intercept is None:
                 return block
@@ -76,6 +88,10 @@ class FixedFeatures(UploadSource):
 
     def get_labels(self) -> Labels:
         labels = super().get_labels()
+        if self._names is not None:
+            labels = msgspec.structs.replace(
+                labels, column_names=list(self._names), has_default_column_names=False
+            )
         if self._intercept is None or labels.column_names is None:
             return labels
         return msgspec.structs.replace(labels, column_names=[*labels.column_names, self._intercept])
@@ -87,12 +103,13 @@ class ScaledFeatures(FixedFeatures):
     def __init__(
         self,
         source: MatrixSource,
+        features: Factor,
         intercept: str | None,
         centres: Floats | None,
         factors: Floats | None,
         limits: IntegerRange,
     ) -> None:
-        super().__init__(source, intercept)
+        super().__init__(source, features, intercept)
         self.value_bits = limits.value_bits
         self._centres, self._factors, self._limits = centres, factors, limits
         self._exponents = bytearray()
@@ -114,7 +131,7 @@ class ScaledFeatures(FixedFeatures):
         scaling = Scaling("rows", compute_scale_id(self._factors), self._limits.max_norm)
         return _describe_scaling(scaling, self.source, self._is_rounded)
 
-    def _round_block(self, block: Floats) -> NDArray[Any]:
+    def _round_block(self, block: NDArray[Any]) -> NDArray[Any]:
         height = min(len(block), 1 + _TILE_ENTRY_COUNT // max(1, self.column_count))
         buffer = np.empty((height, self.column_count))
         integers = np.empty((len(block), self.column_count), self._limits.dtype)
@@ -132,16 +149,17 @@ class ScaledFeatures(FixedFeatures):
 
 
 class FixedWeights(UploadSource):
-    """`values` are aligned with the features. They need `row_ids` only to show a complete match."""
+    """`bands` are aligned with the features. They need `row_ids` only to show a complete match."""
 
-    def __init__(self, source: MatrixSource, values: NDArray[Any]) -> None:
+    def __init__(self, source: MatrixSource, row_count: int, bands: list[Band]) -> None:
         super().__init__(source)
-        self.row_count = len(values)
-        self.values = values
+        self.row_count: int = row_count
+        self.bands = bands
         self.row_ids: list[str] | None = None
 
     def iterate_blocks(self, row_count: int) -> Iterator[NDArray[Any]]:
-        return (self.values[start : start + row_count] for start in range(0, len(self.values), row_count))
+        bands = self.bands or [[np.empty((self.row_count, 0), np.int8)]]
+        return regroup_rows(assemble_rows(bands, row_count), row_count)
 
     def get_labels(self) -> Labels:
         refusals = Refusals(undeclared_columns=self.source.refusals.undeclared_columns)
@@ -152,21 +170,31 @@ class ScaledWeights(FixedWeights):
     """Uploads weight / factor. Without `factors`, the features are neither scaled nor centred."""
 
     def __init__(
-        self, source: MatrixSource, values: Floats, factors: Floats | None, limits: IntegerRange
+        self,
+        source: MatrixSource,
+        row_count: int,
+        bands: Iterable[Floats],
+        factors: Floats | None,
+        limits: IntegerRange,
+        spool: Spool,
     ) -> None:
-        divisors = np.ones(len(values)) if factors is None else factors
-        if values[divisors == 0].any():
-            raise InvalidInputError("the weights changed while they were read")
-        errors = values.T / np.where(divisors > 0, divisors, 1.0)
-        integers = np.empty_like(errors, limits.dtype)
-        exponents = round_rows(errors, limits, integers)
-        errors -= integers
-        super().__init__(source, integers.T)
+        super().__init__(source, row_count, [])
         self.value_bits = limits.value_bits
-        bounds = compute_error_bounds(integers, errors, limits).astype(BOUND_DTYPE).tobytes()
-        self._exponents, self._error_bounds = exponents.tobytes(), None if factors is None else bounds
+        self._exponents, error_bounds, is_rounded = b"", b"", False
+        divisors = np.ones(row_count) if factors is None else factors
+        for values in bands:
+            if values[divisors == 0].any():
+                raise InvalidInputError("the weights changed while they were read")
+            errors = values.T / np.where(divisors > 0, divisors, 1.0)
+            integers = np.empty_like(errors, limits.dtype)
+            self._exponents += round_rows(errors, limits, integers).tobytes()
+            errors -= integers
+            error_bounds += compute_error_bounds(integers, errors, limits).astype(BOUND_DTYPE).tobytes()
+            is_rounded = is_rounded or bool(errors.any())
+            self.bands.append([spool.store_array(integers.T)])
+        self._error_bounds = None if factors is None else error_bounds
         scaling = Scaling("columns", compute_scale_id(factors), limits.max_norm)
-        self._fields = _describe_scaling(scaling, source, bool(errors.any()))
+        self._fields = _describe_scaling(scaling, source, is_rounded)
 
     def get_labels(self) -> Labels:
         return ScaledLabels(

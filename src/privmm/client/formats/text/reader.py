@@ -92,7 +92,8 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         segments = _read_segments(description, file, sample[layout.first_data_line - first_line :], layout)
         parser = _SegmentParser(reader, layout, converter, options)
-        for block, row_ids in map_in_threads(parser.parse_segment, segments):
+        for block, row_ids, get_column in map_in_threads(parser.parse_segment, segments):
+            selection.add_labels(reader, len(block), get_column)
             if reader.row_ids is not None:
                 reader.row_ids += row_ids
             yield block
@@ -114,6 +115,7 @@ def _apply_header(reader: MatrixReader, layout: TextLayout, options: ReadSetting
     """Make the columns bare without a header, or record which match must prove an ambiguous one."""
     if layout.names is None:
         reader.column_names = reader.row_id_name = None
+        reader.is_headerless_text = True
         # numpy.savetxt writes an array, and a single column has no room for IDs.
         if options.get("header") is None or layout.field_count == 1:
             reader.unproven_rows = None
@@ -209,12 +211,13 @@ class _SegmentParser:
             and options.get("row_count") is None
         )
 
-    def parse_segment(self, segment: tuple[int, str]) -> tuple[IntegerBlock, list[str]]:
+    def parse_segment(self, segment: tuple[int, str]) -> tuple[IntegerBlock, list[str], Callable[[int], Any]]:
+        """Return the values, the row IDs, and a function that gives the text of any column."""
         layout, selection = self._layout, self._layout.selection
         cells, line_numbers = self._split_plain_lines(*segment) or self._split_records(*segment)
         row_starts = np.arange(len(line_numbers)) * layout.field_count
 
-        def get_column(index: int) -> Any:
+        def get_column(index: int, cells: Any = cells) -> Any:
             return pc.utf8_trim_whitespace(cells.take(row_starts + index))
 
         row_ids = [] if selection.id_index is None else get_column(selection.id_index).to_pylist()
@@ -245,7 +248,11 @@ class _SegmentParser:
         shape = len(line_numbers), len(selection.value_indexes)
         if check_dots(cells, shape[1], layout.number_format, locate_value):
             self._number_marks.add(".")
-        return parse_cells(cells, shape, layout.number_format, self._converter, locate_value), row_ids
+        return (
+            parse_cells(cells, shape, layout.number_format, self._converter, locate_value),
+            row_ids,
+            get_column,
+        )
 
     def _check_row_ids(self, cells: Any, row_ids: list[str], locate: Callable[[int], str]) -> None:
         names, id_name = self._layout.names, self._layout.selection.id_name

@@ -1,0 +1,177 @@
+"""Reader of long tables, which have a row for each cell of the matrix, in any order.
+
+One pass collects the labels. Each pass over the matrix then sorts runs of cells by position, spools them,
+and fills each block of rows from its range of every run.
+"""
+
+import itertools
+import re
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import ExitStack, closing
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from privmm.client.formats.names import check_text_ids, format_label
+from privmm.client.formats.options import ReadSettings, convert_to_list
+from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
+from privmm.client.formats.spools import Spool, SpooledArray
+from privmm.client.formats.values import FloatConverter, IntegerBlock, ValueConverter
+from privmm.errors import InvalidInputError
+
+_RUN_CELL_COUNT = 1 << 21
+_INTEGER_PATTERN = re.compile(r"-?[0-9]{1,30}")
+
+
+class _Labels(NamedTuple):
+    names: list[str]
+    indexes: dict[object, int]
+    """By the label as its file stores it."""
+
+
+class _Run(NamedTuple):
+    positions: SpooledArray
+    """Ascending, in the row-major matrix."""
+    values: SpooledArray
+    offsets: NDArray[np.intp]
+    """Where each block of rows starts."""
+
+
+class LongTable:
+    """`open_cells` opens the table as its one column of values, with `label_blocks`."""
+
+    def __init__(
+        self, open_cells: Callable[[ReadSettings, ExitStack], MatrixReader], options: ReadSettings
+    ) -> None:
+        value = options["long"]
+        names = value.split(",") if isinstance(value, str) else list(map(str, convert_to_list(value)))
+        if len(names) != 3 or len(set(names)) != 3:
+            raise InvalidInputError(f"long must name three columns: row ID, code and value, not {value!r}.")
+        for name in ("id_column", "partition_columns"):
+            if options.get(name) is not None:
+                raise InvalidInputError(f"long names all columns that are read: remove {name}.")
+        self._open_cells, self._label_names = open_cells, names[:2]
+        self._options: ReadSettings = {**options, "long": names, "id_column": False, "skip_empty_rows": True}
+        with ExitStack() as resources:
+            cells = open_cells(self._options, resources)
+        if cells.label_blocks is None:
+            raise InvalidInputError(f"long is for tables, which {cells.description} is not.")
+        if cells.unproven_columns:
+            raise InvalidInputError(cells.unproven_columns)
+        self._description, self._dtype_bits = cells.description, cells.dtype_bits
+        cache = options.get("cache", {})
+        if "labels" not in cache:
+            cache["labels"] = self._collect_labels()
+        self._rows, self._columns, self._cell_count = cache["labels"]
+
+    def create_reader(self) -> MatrixReader:
+        row_ids, names = list(self._rows.names), list(self._columns.names)
+        self._reader = MatrixReader(
+            self._description, len(row_ids), len(names), self._dtype_bits, self._read_blocks, names, row_ids
+        )
+        self._reader.row_id_name = self._label_names[0]
+        self._reader.reordered_labels = (
+            f"{self._description} is a long table, whose codes have no positions. Label the other input."
+        )
+        return self._reader
+
+    def _read_cells(self, converter: ValueConverter) -> Iterator[tuple[list[Any], IntegerBlock]]:
+        """Yield the dictionary-encoded row IDs and codes, and the values."""
+        with ExitStack() as resources:
+            cells = self._open_cells(self._options, resources)
+            cells.fill_value = self._options.get("fill_missing")  # type: ignore[assignment]
+            for block in resources.enter_context(closing(cells.read_blocks(converter, _RUN_CELL_COUNT))):
+                if len(block):
+                    labels = cells.pop_labels()
+                    yield [_encode_labels(labels[name]) for name in self._label_names], block[:, 0]
+
+    def _collect_labels(self) -> tuple[_Labels, _Labels, int]:
+        label_sets, cell_count = (set[object](), set[object]()), 0
+        for columns, values in self._read_cells(FloatConverter()):
+            for name, column, labels in zip(self._label_names, columns, label_sets, strict=True):
+                new_labels = set(column.dictionary.to_pylist()) - labels
+                if any(label is None or label != label or not str(label).strip() for label in new_labels):
+                    raise InvalidInputError(
+                        f"{self._description} has a missing {name!r} in the rows {cell_count} to "
+                        f"{cell_count + len(values) - 1} (zero-based). Fill it in or remove the row."
+                    )
+                labels |= new_labels
+            cell_count += len(values)
+        rows, codes = map(_sort_labels, label_sets)
+        check_text_ids(rows.names, self._label_names[0], self._options, lambda row: self._description)
+        return rows, codes, cell_count
+
+    def _read_positions(self, converter: ValueConverter) -> Iterator[tuple[NDArray[np.int64], IntegerBlock]]:
+        error, cell_count = InvalidInputError(f"{self._description} changed while it was read."), 0
+        for (row_ids, codes), values in self._read_cells(converter):
+            try:
+                rows, columns = _find_indexes(row_ids, self._rows), _find_indexes(codes, self._columns)
+            except KeyError:
+                raise error from None
+            cell_count += len(values)
+            yield rows * self._reader.column_count + columns, values
+        if cell_count != self._cell_count:
+            raise error
+
+    def _sort_runs(self, converter: ValueConverter, block_starts: Sequence[int]) -> Iterator[_Run]:
+        """Cells beyond the last of `block_starts` are left out."""
+        spool, parts, cell_count = Spool(self._options.get("memory_budget")), [], 0
+        for part in itertools.chain(self._read_positions(converter), [None]):
+            if part is not None:
+                is_kept = part[0] < block_starts[-1]
+                parts.append([array[is_kept] for array in part])
+                cell_count += len(parts[-1][0])
+            if cell_count >= (1 if part is None else _RUN_CELL_COUNT):
+                positions, values = map(np.concatenate, zip(*parts, strict=True))
+                order, parts, cell_count = np.argsort(positions), [], 0
+                positions = positions[order]
+                offsets = np.searchsorted(positions, block_starts)
+                yield _Run(spool.store_array(positions), spool.store_array(values[order]), offsets)
+
+    def _read_blocks(self, converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
+        row_count = len(self._rows.names[: self._reader.sample_row_count])
+        width = self._reader.column_count
+        height = 1 + READ_SIZE_BYTES // (8 * width or 1)
+        block_starts = [row * width for row in (*range(0, row_count, height), row_count)]
+        runs = list(self._sort_runs(converter, block_starts))
+        if converter.max_rounding_error:  # The converter saw no columns, so it cannot tell their underflow.
+            converter.record_rounding_error(0.0)
+        for index, (start, stop) in enumerate(itertools.pairwise(block_starts)):
+            ranges = [(run, slice(*run.offsets[index : index + 2])) for run in runs]
+            positions = np.concatenate([run.positions[cells] for run, cells in ranges])
+            self._check_unique_cells(positions)
+            block = np.zeros(stop - start, converter.dtype)
+            block[positions - start] = np.concatenate([run.values[cells] for run, cells in ranges])
+            yield block.reshape(-1, width)
+
+    def _check_unique_cells(self, positions: NDArray[np.int64]) -> None:
+        positions = np.sort(positions)
+        if len(repeated := positions[1:][positions[1:] == positions[:-1]]):
+            row, column = divmod(int(repeated[0]), self._reader.column_count)
+            raise InvalidInputError(
+                f"{self._description} has several rows for {self._label_names[0]} {self._rows.names[row]!r} "
+                f"and {self._label_names[1]} {self._columns.names[column]!r}. Aggregate them, or keep one."
+            )
+
+
+def _encode_labels(column: Any) -> Any:
+    if pa.types.is_dictionary(column.type):  # It may have unused or repeated entries.
+        column = column.dictionary_decode()
+    return pc.dictionary_encode(column, null_encoding="encode")
+
+
+def _find_indexes(column: Any, labels: _Labels) -> NDArray[np.int64]:
+    indexes = np.fromiter(map(labels.indexes.__getitem__, column.dictionary.to_pylist()), np.int64)
+    return np.asarray(indexes[column.indices.to_numpy()])
+
+
+def _sort_labels(labels: set[object]) -> _Labels:
+    """Sort by value if all are integers, and otherwise as text, so the order of the rows does not matter."""
+    names = sorted(set(map(format_label, labels)))
+    if all(map(_INTEGER_PATTERN.fullmatch, names)):
+        names.sort(key=int)
+    indexes = {name: index for index, name in enumerate(names)}
+    return _Labels(names, {label: indexes[format_label(label)] for label in labels})

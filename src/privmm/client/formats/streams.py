@@ -1,0 +1,78 @@
+"""Arrow Datasets and record batch streams. Each is read once, since a second read may differ or be empty."""
+
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from privmm.client.formats.source import READ_SIZE_BYTES, ReadError, translate_read_errors
+from privmm.client.formats.spools import MemoryBudget, Spool, SpooledArray
+from privmm.errors import InvalidInputError
+
+_MIN_BATCH_ROW_COUNT = 1024
+_read_lock = threading.RLock()
+"""A database connection that starts a query ends the stream of its previous one."""
+
+
+def is_stream(source: object) -> bool:
+    kind = type(source)
+    library_names = {base.__module__.partition(".")[0] for base in kind.__mro__}
+    if "pyarrow" in library_names and (hasattr(kind, "scanner") or hasattr(kind, "scan_batches")):
+        return True
+    is_in_memory = hasattr(kind, "shape") and not library_names.isdisjoint(("pyarrow", "pandas", "polars"))
+    return hasattr(kind, "__arrow_c_stream__") and not is_in_memory
+
+
+class SpooledStream:
+    """Thread-safe. The first `load` copies the stream to a temporary file."""
+
+    def __init__(self, source: Any) -> None:
+        self.description = f"The {type(source).__name__}"
+        self._source = source
+        self._batches: list[SpooledArray] = []
+        self._error: str | None = None
+        self.row_count = 0
+
+    def load(self) -> None:
+        with _read_lock:
+            source, self._source = self._source, None
+            if source is not None:
+                # Whatever ends this read, a later one must not take the remaining batches for all.
+                self._error = f"The read of {self.description} was interrupted."
+                try:
+                    with translate_read_errors(self.description):
+                        self._copy_batches(source)
+                    self._error = None
+                except InvalidInputError as error:
+                    self._error = str(error)
+            if self._error:
+                raise ReadError(self._error)
+
+    def iterate_batches(self) -> Iterator[Any]:
+        import pyarrow as pa
+
+        for data in self._batches:
+            yield from pa.ipc.open_stream(pa.py_buffer(data[:]))
+
+    def _copy_batches(self, source: Any) -> None:
+        import pyarrow as pa
+
+        if hasattr(type(source), "scanner"):  # By default, Arrow reads 131,072 rows at once from four files.
+            row_count = max(_MIN_BATCH_ROW_COUNT, READ_SIZE_BYTES // (8 * len(source.schema) or 1))
+            source = source.scanner(batch_size=row_count, batch_readahead=1, fragment_readahead=1)
+        has_stream = hasattr(type(source), "__arrow_c_stream__")
+        reader = pa.RecordBatchReader.from_stream(source) if has_stream else source.to_reader()
+        self.schema, spool = reader.schema, Spool(MemoryBudget(0))
+        for batch in reader:
+            height = max(_MIN_BATCH_ROW_COUNT, READ_SIZE_BYTES * len(batch) // max(1, batch.nbytes))
+            for start in range(0, len(batch), height):
+                with pa.ipc.new_stream(sink := pa.BufferOutputStream(), self.schema) as writer:
+                    writer.write_batch(batch.slice(start, height))
+                self._batches.append(spool.store_array(np.frombuffer(sink.getvalue(), np.uint8)))
+            self.row_count += len(batch)
+        if not self.row_count:
+            raise InvalidInputError(
+                f"{self.description} has no rows, as a stream that was already read has none. "
+                "Open it again, or pass an empty table."
+            )

@@ -1,0 +1,104 @@
+"""A long table gives the matrix of its pivot, whatever its format and the order of its rows."""
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+from privmm.client.formats import long_tables, spools
+from privmm.errors import InvalidInputError
+from tests.formats.reading import read_matrix
+
+LONG = {"long": "patient,code,value"}
+CELLS = pd.DataFrame({"patient": [10, 9, 10], "code": ["b", "NA", "NA"], "value": [5, 0, 7]})
+
+
+@pytest.fixture(params=["pandas", "index", "polars", "stream", "parquet", "csv", "parts", "code_keys"])
+def store_cells(request, tmp_path):
+    def store(frame):
+        path = tmp_path / f"{len(list(tmp_path.iterdir()))}.{request.param}"
+        match request.param:
+            case "pandas":
+                return frame.astype({"code": "category"})
+            case "index":
+                return frame.set_index(["code", "patient"])
+            case "polars":
+                return pl.from_pandas(frame)
+            case "stream":
+                return pa.table(frame.reset_index(drop=True)).to_reader(50)
+            case "parquet":
+                frame.to_parquet(path, row_group_size=70)
+            case "csv":
+                frame.to_csv(path, index=False)
+            case "parts":
+                path.mkdir()
+                for index in range(2):
+                    frame.iloc[index::2].to_csv(path / f"part-{index}.csv", index=False)
+            case "code_keys":
+                frame.to_parquet(path, partition_cols=["code"], index=False)
+        return path
+
+    return store
+
+
+@pytest.mark.parametrize("prefix", ["", "p"], ids=["integers", "text"])
+def test_long_table_equals_its_pivot(store_cells, monkeypatch, prefix):
+    monkeypatch.setattr(long_tables, "_RUN_CELL_COUNT", 40)
+    monkeypatch.setattr(long_tables, "READ_SIZE_BYTES", 500)
+    monkeypatch.setattr(spools, "_UNCOUNTED_BYTES", 0)
+    monkeypatch.setattr(spools, "DEFAULT_BUDGET", spools.MemoryBudget(1000))
+    generator = np.random.default_rng(0)
+    patients, codes = np.divmod(generator.permutation(60 * 12)[:300], 12)
+    cells = pd.DataFrame({"value": generator.integers(-(2**60), 2**60, 300), "unit": "mg", "code": codes})
+    cells["patient"] = [f"{prefix}{patient}" for patient in patients] if prefix else patients
+    expected = cells.set_index(["patient", "code"])["value"].unstack(fill_value=0)
+    rows, matrix = read_matrix(store_cells(cells), **LONG)
+    assert rows == expected.to_numpy().tolist()
+    assert (matrix.row_id_name, matrix.row_ids) == ("patient", list(map(str, expected.index)))
+    assert matrix.column_names == list(map(str, expected.columns))
+
+
+def test_repeated_pair_is_refused(store_cells):
+    with pytest.raises(InvalidInputError, match="several rows for patient '9' and code 'NA'"):
+        read_matrix(store_cells(CELLS.iloc[[1, 0, 2, 1]]), **LONG)
+
+
+def test_missing_value_is_not_an_absent_pair(store_cells):
+    cells = CELLS.assign(value=[5, None, 7])
+    with pytest.raises(InvalidInputError, match="missing value"):
+        read_matrix(store_cells(cells), **LONG)
+    assert read_matrix(store_cells(cells), fill_missing=3, **LONG)[0] == [[3, 0], [7, 5]]
+
+
+@pytest.mark.parametrize("name", ["patient", "code"])
+def test_missing_label_is_refused(store_cells, name):
+    with pytest.raises(InvalidInputError, match=f"missing '{name}'"):
+        read_matrix(store_cells(CELLS.assign(**{name: ["x", None, "y"]})), **LONG)
+
+
+@pytest.mark.parametrize(
+    ("source", "options", "message"),
+    [
+        (CELLS, {"long": "patient,code"}, "three columns"),
+        (CELLS, {"long": ["patient", "item", "value"]}, "no column 'item'"),
+        (CELLS, {"long": "patient,value,code"}, "'code' does not have a numeric type"),
+        (CELLS, {**LONG, "id_column": "patient"}, "remove id_column"),
+        (np.eye(3), LONG, "long is for tables"),
+    ],
+)
+def test_invalid_option_is_refused(source, options, message):
+    with pytest.raises(InvalidInputError, match=message):
+        read_matrix(source, **options)
+
+
+@pytest.mark.parametrize("changed", [CELLS.iloc[:2], CELLS.assign(code="c")], ids=["fewer_rows", "new_code"])
+def test_table_that_changes_after_its_labels_were_read_is_refused(changed):
+    options = {**LONG, "cache": {}}
+    read_matrix(CELLS, **options)
+    with pytest.raises(InvalidInputError, match="changed"):
+        read_matrix(changed, **options)
+
+
+def test_table_without_rows_is_an_empty_matrix():
+    assert read_matrix(CELLS.iloc[:0], **LONG)[0] == []
