@@ -84,7 +84,7 @@ def test_outputs_and_failures_are_those_of_separate_jobs(
     monkeypatch.setattr(packed_job, "READ_SIZE_BYTES", 1000)
     packed = client.run_batch(cohorts, models, "packed", format=output_format, **options)
     assert [matrix.shape[1] for matrix in submitted_weights] == [19] * 3
-    assert len({matrix.id for matrix in submitted_weights}) == 2
+    assert len({matrix.id for matrix in submitted_weights}) == 1
     assert all(matrix.public == ("weights_public" in options) for matrix in submitted_weights)
     monkeypatch.setattr(packs, "MIN_MODEL_COUNT", 99)
     separate = client.run_batch(cohorts, models, "separate", format=output_format, **options)

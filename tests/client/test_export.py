@@ -293,3 +293,27 @@ def test_feature_names_must_be_ordered(names):
     model = linear_model.LinearRegression().fit(np.eye(2), [1, 2])
     with pytest.raises(privmm.InvalidInputError, match="feature_names must be a sequence"):
         privmm.export_weights(model, feature_names=names)
+
+
+@pytest.mark.parametrize("has_scaler", [False, True])
+def test_linear_model_is_read_and_checked_without_a_row_for_each_feature(monkeypatch, has_scaler):
+    generator = np.random.default_rng(0)
+    rows = generator.normal(5, 1, (20, 2000)) * 10 ** generator.uniform(-3, 3, 2000)
+    estimator = make_pipeline(
+        *[preprocessing.StandardScaler()] * has_scaler, linear_model.LogisticRegression(max_iter=1000)
+    )
+    expected = estimator.fit(rows, np.arange(20) % 2).decision_function(rows)
+    row_counts, decide = [], linear_model.LogisticRegression.decision_function
+
+    def count_rows(self, features):
+        row_counts.append(len(features))
+        return decide(self, features)
+
+    monkeypatch.setattr(linear_model.LogisticRegression, "decision_function", count_rows)
+    weights = privmm.export_weights(estimator)["score"].to_numpy()
+    assert rows @ weights[:-1] + weights[-1] == pytest.approx(expected) and sum(row_counts) < 300
+    monkeypatch.setattr(
+        linear_model.LogisticRegression, "decision_function", lambda self, rows: 2 * decide(self, rows)
+    )
+    with pytest.raises(privmm.InvalidInputError, match="no weights reproduce"):
+        privmm.export_weights(estimator)

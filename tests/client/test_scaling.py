@@ -141,7 +141,7 @@ def test_models_in_different_units_keep_their_precision(client):
     assert (errors <= [1e4, 1e-14, 0]).all()
 
 
-def test_cohorts_of_other_column_orders_get_their_own_weights(client, tmp_path):
+def test_cohorts_of_other_column_orders_are_aligned(client, tmp_path):
     cohorts = {
         "first": FEATURES,
         "reversed": FEATURES.iloc[:, ::-1],

@@ -11,8 +11,9 @@ from privmm.client.formats.spools import MemoryBudget, Spool, SpooledArray
 from privmm.errors import InvalidInputError
 
 _MIN_BATCH_ROW_COUNT = 1024
+_TABLE_LIBRARY_NAMES = ("pyarrow", "pandas", "polars", "xarray")
 _read_lock = threading.RLock()
-"""A database connection that starts a query ends the stream of its previous one."""
+"""A DuckDB connection has one open result at a time."""
 
 
 def is_stream(source: object) -> bool:
@@ -20,7 +21,7 @@ def is_stream(source: object) -> bool:
     library_names = {base.__module__.partition(".")[0] for base in kind.__mro__}
     if "pyarrow" in library_names and (hasattr(kind, "scanner") or hasattr(kind, "scan_batches")):
         return True
-    is_in_memory = hasattr(kind, "shape") and not library_names.isdisjoint(("pyarrow", "pandas", "polars"))
+    is_in_memory = hasattr(kind, "shape") and not library_names.isdisjoint(_TABLE_LIBRARY_NAMES)
     return hasattr(kind, "__arrow_c_stream__") and not is_in_memory
 
 

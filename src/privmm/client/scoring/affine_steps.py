@@ -5,7 +5,7 @@ imputer changes a single value. So a step of any kind that is not listed here is
 """
 
 import inspect
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -111,6 +111,20 @@ _CHILDREN: dict[str, Callable[[Any, str], list[Step]]] = _create_table(
         lambda step, method: [Step(step.regressor_, "predict"), Step(step.transformer_, "transform")],
     ),
 )
+
+
+_CHAIN_KINDS = ("Pipeline", "GridSearchCV", "RandomizedSearchCV", "FrozenEstimator")
+_SCALER_KINDS = ("StandardScaler", "RobustScaler", "MinMaxScaler", "MaxAbsScaler")
+
+
+def split_linear_model(steps: Sequence[Step]) -> tuple[list[Step], Any] | None:
+    """Return the scalers and the `coef_` of a linear model, if `steps` are nothing else."""
+    *scalers, last = [step for step in steps if _get_kind(step.estimator) not in _CHAIN_KINDS] or steps
+    is_linear = type(last.estimator).__module__.startswith("sklearn.linear_model")
+    is_linear = is_linear or _get_kind(last.estimator) in ("LinearSVC", "LinearSVR")
+    coefficients = getattr(last.estimator, "coef_", None) if is_linear else None
+    has_only_scalers = all(_get_kind(step.estimator) in _SCALER_KINDS for step in scalers)
+    return (scalers, coefficients) if has_only_scalers and isinstance(coefficients, np.ndarray) else None
 
 
 def _get_kind(estimator: Any) -> str:

@@ -1,7 +1,8 @@
 """The weight table of a fitted scikit-learn estimator.
 
 The weights are measured through the estimator's own `decision_function` or `predict`, so no knowledge of its
-coefficients is needed, and the steps of a Pipeline fold into them.
+coefficients is needed, and the steps of a Pipeline fold into them. That takes two rows for each feature, so
+a linear model after scalers has its coefficients read instead. Either result is checked on random rows.
 """
 
 import importlib
@@ -22,6 +23,7 @@ from privmm.client.scoring.affine_steps import (
     is_pairwise,
     iterate_steps,
     list_active_transformers,
+    split_linear_model,
 )
 from privmm.client.scoring.links import NOT_LOGISTIC_INDEX_NAME, has_logistic_link
 from privmm.errors import InvalidInputError
@@ -70,7 +72,11 @@ def export_weights(estimator: Any, name: str = "score", feature_names: Sequence[
         for step in steps:
             check_affine(step)
         with warnings.catch_warnings(action="ignore"):  # A nonlinear function may overflow.
-            weights = _measure_weights(compute_scores, len(names), max_relative_error)
+            if linear_model := split_linear_model(steps):
+                weights = _read_weights(compute_scores, *linear_model)
+            else:
+                weights = _measure_weights(compute_scores, len(names), max_relative_error)
+            _check_weights(compute_scores, weights, max_relative_error)
     except (ValueError, TypeError, AttributeError, ArithmeticError) as error:
         raise InvalidInputError(
             f"the {description}'s {method} is not an affine function of its features: {error}. "
@@ -145,6 +151,17 @@ def _get_feature_names(count: int, fitted_names: Any, given_names: Sequence[str]
     return names
 
 
+def _read_weights(
+    compute_scores: Callable[[Floats], Floats], scalers: Sequence[Step], coefficients: Any
+) -> Floats:
+    weights = np.atleast_2d(coefficients).T.astype(np.float64)
+    probes = np.repeat([[_STEP], [-_STEP]], len(weights), axis=1)
+    for scaler in scalers:
+        high, low = _compute_scores(scaler, getattr(scaler.estimator, "feature_names_in_", None), probes)
+        weights *= ((high - low) / (2 * _STEP))[:, None]
+    return np.vstack([weights, compute_scores(np.zeros((1, len(weights))))])
+
+
 def _measure_weights(
     compute_scores: Callable[[Floats], Floats], feature_count: int, max_relative_error: float | None
 ) -> Floats:
@@ -162,17 +179,30 @@ def _measure_weights(
     # Both calls sum in the same order, so the weight of an unused feature is exactly 0.
     negative_scores = score_each_feature(-_STEP)
     weights = (score_each_feature(_STEP) - negative_scores) / (2 * _STEP)
-    if max_relative_error is None:
-        return np.vstack([weights, intercepts])
-    rows = np.random.default_rng(0).normal(size=(len(_CHECK_MAGNITUDES), feature_count))
+    table = np.vstack([weights, intercepts])
+    if max_relative_error is not None:  # The terms of other features could hide a threshold in one.
+        _compare_scores(table, -_STEP * weights, _STEP * np.abs(weights), negative_scores, max_relative_error)
+    return table
+
+
+def _check_weights(
+    compute_scores: Callable[[Floats], Floats], table: Floats, max_relative_error: float
+) -> None:
+    weights = table[:-1]
+    rows = np.random.default_rng(0).normal(size=(len(_CHECK_MAGNITUDES), len(weights)))
     rows *= _CHECK_MAGNITUDES[:, None]
     rows[::2] = np.rint(rows[::2])
-    # Each feature is also checked alone, because the terms of the others could hide a threshold in it.
-    expected = np.vstack([compute_scores(rows), negative_scores])
-    errors = np.abs(np.vstack([rows @ weights, -_STEP * weights]) + intercepts - expected)
-    term_sums = np.vstack([np.abs(rows) @ np.abs(weights), _STEP * np.abs(weights)]) + np.abs(intercepts)
+    _compare_scores(
+        table, rows @ weights, np.abs(rows) @ np.abs(weights), compute_scores(rows), max_relative_error
+    )
+
+
+def _compare_scores(
+    table: Floats, products: Floats, term_sums: Floats, expected: Floats, max_relative_error: float
+) -> None:
+    """`products` of rows and weights, and the `term_sums` of their magnitudes, lack the intercepts."""
     # A step that subtracts a mean has larger terms than the folded weights show for a tiny row.
-    term_sums += np.abs(weights).sum(axis=0)
+    term_sums = term_sums + np.abs(table).sum(axis=0)
+    errors = np.abs(products + table[-1] - expected)
     if not ((errors <= max_relative_error * term_sums).all() and np.isfinite(term_sums).all()):
         raise ValueError("no weights reproduce its scores")
-    return np.vstack([weights, intercepts])

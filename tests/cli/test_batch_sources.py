@@ -1,0 +1,184 @@
+"""Long tables, Arrow streams, and cohorts whose columns differ, from their sources to scores."""
+
+import io
+from pathlib import Path
+
+import deltalake
+import duckdb
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.dataset
+import pytest
+
+from privmm import InvalidInputError
+from privmm.client.batch import matrices
+from privmm.client.formats import spools
+from privmm.client.scoring import models
+from tests.formats.conftest import bucket_url, s3
+
+__all__ = ["bucket_url", "s3"]
+COHORT = pd.DataFrame(
+    {"age": [54, 61, 47], "E11": [1, 0, 0], "I10": [0, 2, 1]}, pd.Index(["p1", "p2", "p3"], name="patient_id")
+)
+MODEL = pd.DataFrame({"risk": [100, 1, 1000]}, pd.Index(["E11", "age", "I10"], name="feature"))
+SCORES = [[154], [2061], [1047]]
+LONG = {"long": "patient_id,code,value"}
+
+
+def melt_cohort(cohort):
+    cells = cohort.reset_index().melt("patient_id", var_name="code")
+    return cells[cells["value"] != 0].sample(frac=1, random_state=0).reset_index(drop=True)
+
+
+@pytest.fixture
+def uploaded_names(monkeypatch):
+    names, upload_source = [], matrices.upload_source
+
+    def record_name(connection, source, name, **options):
+        names.append(name)
+        return upload_source(connection, source, name=name, **options)
+
+    monkeypatch.setattr(matrices, "upload_source", record_name)
+    return names
+
+
+@pytest.mark.parametrize(
+    ("unit", "options"), [(1, {}), (1, {"missing_weights": "zero"}), (0.3, {"as_float": True})], ids=str
+)
+def test_cohorts_in_any_column_order_share_one_copy_of_the_weights(client, uploaded_names, unit, options):
+    cohorts = {"a": COHORT, "b": COHORT.iloc[:, ::-1] * 2, "c": COHORT.iloc[:, [1, 2, 0]] * 3}
+    summary = client.run_batch(cohorts, {"model": MODEL * unit}, "scores", **options)
+    assert not summary.failures and sum("-model-" in name for name in uploaded_names) == 1
+    for factor, name in enumerate(cohorts, 1):
+        np.testing.assert_allclose(
+            np.load(f"scores/{name}__model.npy"), factor * unit * np.array(SCORES), 1e-6
+        )
+    summary = client.run_batch(cohorts, {"bare": MODEL.to_numpy() * unit}, "other", **options)
+    assert len(summary.failures) == 3 and all(
+        "different positions" in cause for cause in summary.failures.values()
+    )
+
+
+def test_absent_features_are_zero_only_on_request(client, uploaded_names):
+    cohorts = {"a": COHORT[["I10", "age"]], "b": COHORT[["E11", "age"]], "c": COHORT.assign(bmi=20)}
+    assert len(client.run_batch(cohorts, {"model": MODEL}, "scores").failures) == 3
+    uploaded_names.clear()
+    failures = client.run_batch(cohorts, {"model": MODEL}, "scores", missing_features="zero").failures
+    assert list(failures) == ["c__model.npy"] and "no weight row: 'bmi'" in failures["c__model.npy"]
+    assert np.load("scores/a__model.npy").tolist() == [[54], [2061], [1047]]
+    assert np.load("scores/b__model.npy").tolist() == [[154], [61], [47]]
+    assert sum("-model-" in name for name in uploaded_names) == 1
+    scores = client.multiply(
+        cohorts["c"].drop(columns="age"), MODEL, missing_features="zero", missing_weights="zero"
+    )
+    assert scores.tolist() == [[100], [2000], [1000]]
+
+
+@pytest.mark.parametrize(
+    ("weights", "message"),
+    [
+        (MODEL.rename(str.swapcase), "share a name"),
+        (MODEL.to_numpy(), "share a name"),
+        (MODEL.rename({"E11": "(Intercept)"}), "intercept='\\(Intercept\\)'"),
+        (MODEL.rename({"E11": "patient_id"}), "hold as row IDs"),
+    ],
+    ids=["other_names", "bare", "intercept", "id_column"],
+)
+def test_missing_features_drops_no_weight_that_may_be_meant(client, weights, message):
+    options = {"missing_features": "zero", "missing_weights": "zero"}
+    with pytest.raises(InvalidInputError, match=message):
+        client.multiply(COHORT, weights, **options)
+    assert client.run_batch({"a": COHORT}, {"model": weights}, "scores", **options).succeeded_count == 0
+
+
+def test_long_tables_on_s3_are_scored_in_parts_and_not_again(run_cli, cluster, s3, bucket_url):
+    s3.pipe(f"{bucket_url}/cohorts/a.csv", melt_cohort(COHORT).to_csv(index=False).encode())
+    s3.pipe(f"{bucket_url}/cohorts/b.parquet", melt_cohort(COHORT[1:]).to_parquet())
+    Path("models").mkdir()
+    for name, unit in (("m", 0.1), ("n", 0.7)):
+        pd.concat([MODEL * unit, pd.DataFrame({"risk": [2]}, ["bias"])]).to_csv(f"models/{name}.csv")
+    arguments = (
+        f"batch --features {bucket_url}/cohorts --weights models --output {bucket_url}/scores --format csv "
+        "--features-option long=patient_id,code,value --missing-features zero --as-float --intercept bias"
+    ).split()
+    for part in ("0/2", "1/2"):
+        run_cli(*arguments, "--part", part)
+    paths = {name: f"{bucket_url}/scores/{name}.csv" for name in ("a__m", "b__n")}
+    tables = {
+        name: pd.read_csv(io.BytesIO(s3.cat(path)), index_col="patient_id") for name, path in paths.items()
+    }
+    assert tables["a__m"]["risk"].to_dict() == pytest.approx({"p1": 17.4, "p2": 208.1, "p3": 106.7})
+    assert tables["b__n"]["risk"].to_dict() == pytest.approx({"p2": 1444.7, "p3": 734.9})
+    assert '"computed_count": 0' in run_cli(*arguments, "--json").stdout
+
+
+def test_long_table_is_never_matched_by_position(client):
+    with pytest.raises(InvalidInputError, match="codes have no positions"):
+        client.multiply(melt_cohort(COHORT), MODEL.to_numpy(), features_options=LONG)
+
+
+def test_delta_table_is_read_without_its_deleted_rows(client):
+    deltalake.write_deltalake("delta", melt_cohort(pd.concat([COHORT, COHORT.rename(str.upper)])))
+    (table := deltalake.DeltaTable("delta")).delete("patient_id LIKE 'P%'")
+    with pytest.raises(InvalidInputError, match="Arrow Dataset"):
+        client.multiply("delta", MODEL, features_options=LONG)
+    for computed_count in (1, 0):
+        summary = client.run_batch(
+            {"a": table.to_pyarrow_dataset()}, {"m": MODEL}, "scores", features_options=LONG
+        )
+        assert (summary.computed_count, np.load("scores/a__m.npy").tolist()) == (computed_count, SCORES)
+
+
+def test_queries_of_one_duckdb_connection_run_once_each(client):
+    connection = duckdb.connect()
+    connection.execute("CREATE SEQUENCE visits")
+    query = "SELECT 'p' || range AS patient_id, nextval('visits') AS age FROM range(5000)"
+    cohorts = {name: connection.sql(query) for name in "abcd"}
+    summary = client.run_batch(cohorts, {"m": MODEL.loc[["age"]] / 2}, "scores", as_float=True)
+    scores = np.concatenate([np.load(f"scores/{name}__m.npy") for name in cohorts])
+    assert not summary.failures and np.allclose(np.sort(scores.ravel()), np.arange(1, 20_001) / 2, 1e-6)
+
+
+@pytest.mark.parametrize("kind", ["dataset", "scanner", "reader", "function"])
+def test_every_kind_of_stream_is_scored(client, kind):
+    table = pa.table(COHORT)
+
+    def create_source():
+        dataset = pyarrow.dataset.dataset(table)
+        return {"dataset": dataset, "scanner": dataset.scanner()}.get(kind) or table.to_reader(2)
+
+    cohorts = {"a": create_source if kind == "function" else create_source()}
+    assert not client.run_batch(cohorts, {"m": MODEL}, "scores", as_float=True).failures
+    assert np.load("scores/a__m.npy").tolist() == SCORES
+    assert client.submit(client.upload(create_source()), client.upload(MODEL)).result().tolist() == SCORES
+
+
+def test_stream_that_fails_or_was_consumed_is_never_scored(client):
+    batches = pa.table(COHORT).to_batches(1)
+
+    def read_batch(index):
+        if index == 1:
+            raise OSError("connection lost")
+        return batches[index]
+
+    failing = pa.RecordBatchReader.from_batches(batches[0].schema, map(read_batch, range(3)))
+    (consumed := pa.table(COHORT).to_reader()).read_all()
+    failures = client.run_batch({"a": failing, "b": consumed}, {"m": MODEL}, "scores").failures
+    assert "connection lost" in failures["a__m.npy"] and "already read" in failures["b__m.npy"]
+
+
+@pytest.mark.parametrize("as_float", [False, True])
+def test_weights_beyond_client_memory_pass_through_files(client, monkeypatch, as_float):
+    monkeypatch.setattr(spools, "_UNCOUNTED_BYTES", 0)
+    monkeypatch.setattr(models, "_BAND_ENTRY_COUNT", 50)
+    monkeypatch.setattr(spools, "DEFAULT_BUDGET", None)  # Only the batch's own budget may be used.
+    generator = np.random.default_rng(0)
+    features = pd.DataFrame(generator.integers(-99, 99, (40, 12))).add_prefix("f")
+    features.iloc[3, 0] = 10**12  # The scores of the models without this feature are recomputed.
+    weights = pd.DataFrame(generator.integers(-3, 3, (13, 23)), ["bias", *features.columns[::-1]])
+    weights = weights * 0.1 if as_float else weights
+    options = {"as_float": as_float, "intercept": "bias", "client_memory": 3000}
+    assert not client.run_batch({"a": features}, {"m": weights}, "scores", **options).failures
+    expected = features @ weights.iloc[1:] + weights.iloc[0]
+    np.testing.assert_allclose(np.load("scores/a__m.npy"), expected, 1e-3 * as_float, 1e-2 * as_float)
