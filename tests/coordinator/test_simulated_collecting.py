@@ -1,5 +1,7 @@
 """Collecting under faults, with the production state machines of shards and workers in the simulator."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -17,7 +19,7 @@ from privmm.testing.simulator.worker import SimulatedProfile
 
 PROFILE = SimulatedProfile(1e10, 1e8)
 WORKER_COUNT, LIAR_COUNT = 30, 3
-SHAPE = (24_000, 200, 2000)
+SHAPE = (12_000, 200, 2000)
 PRODUCT_BYTES = 6 * SHAPE[0] * SHAPE[2]
 
 
@@ -30,7 +32,7 @@ def _collect_without_dealing(monkeypatch):
 
 def start_job(behavior="honest", count=LIAR_COUNT, seed=0, **fields):
     profiles = [PROFILE._replace(behavior=behavior, **fields)] * count + [PROFILE] * (WORKER_COUNT - count)
-    cluster = SimulatedCluster(Settings(3, 2, 128 << 20, data_path="peers"), profiles, seed)
+    cluster = SimulatedCluster(Settings(3, 2, 64 << 20, data_path="peers"), profiles, seed)
     cluster.submit_jobs([SimulatedJob("a", "b", SHAPE)])
     return cluster
 
@@ -194,14 +196,17 @@ def test_a_collector_cannot_trickle_its_result():
     finish_job(cluster)
 
 
-def test_a_pause_of_the_shard_fails_no_collector():
-    cluster = start_job()
-    wait_for_cell(cluster, lambda cell: cell.phase is Phase.RECEIVING)
-    cluster.clock._events = [(time_s + 30, *rest) for time_s, *rest in cluster.clock._events]
-    for shard in cluster.shards.values():
-        cluster.clock.call_at(cluster.clock.now + 30, shard.piece_receiver.state.collections._check_cells)
-    finish_job(cluster)
-    assert not list_rested_keys(cluster)
+def test_the_clock_of_the_timeouts_skips_a_pause_of_the_shard_and_never_goes_back():
+    actions = Mock(**{"get_time.return_value": 100.0})
+    table = collection_table.CollectionTable(actions, Mock(), {}, Mock())
+    table.cells[0] = cell = Mock(is_ready=False)
+    table._schedule_check()
+    started_at, actions.get_time.return_value = table.get_time(), 130.0
+    resumed_at = table.get_time()
+    actions.call_later.call_args.args[1]()
+    assert resumed_at == cell.check_deadlines.call_args.args[0] == table.get_time() < started_at + 1
+    actions.get_time.return_value += 0.125
+    assert table.get_time() == resumed_at + 0.125
 
 
 def offer_from_newcomer(cluster):

@@ -111,9 +111,9 @@ class CollectionTable:
     ) -> None:
         cell = self.cells[command.cell_id] = CollectedCell(self, command, pieces, a, b, gates)
         pieces.on_full = self._request_results
-        cell.open_collections()
         if not self._has_timer:
             self._schedule_check()
+        cell.open_collections()
 
     def close_cell(self, cell_id: int) -> None:
         if cell := self.cells.pop(cell_id, None):
@@ -172,8 +172,8 @@ class CollectionTable:
     # What the cells record and ask.
 
     def get_time(self) -> float:
-        """This clock stops while the shard is paused or busy, since it then reads no answer."""
-        return self.actions.get_time() - self._paused_s
+        """This clock stops while a check is overdue: a paused or busy shard reads no answer."""
+        return min(self.actions.get_time() - self._paused_s, self._check_at)
 
     def find_collector(self, worker_key: str) -> tuple[CollectingSession, int] | None:
         """Return the session and the peer index of an active worker that has a peer port."""
@@ -227,6 +227,7 @@ class CollectionTable:
                 cell.request_results()
 
     def _schedule_check(self) -> None:
+        self._paused_s = self.actions.get_time() - self.get_time()
         self._has_timer, self._check_at = True, self.get_time() + _CHECK_INTERVAL_S
         self.actions.call_later(_CHECK_INTERVAL_S, self._run_timer)
 
@@ -237,7 +238,6 @@ class CollectionTable:
             self._schedule_check()
 
     def _check_cells(self) -> None:
-        self._paused_s += max(0.0, self.get_time() - self._check_at)
         for cell_id, cell in self.cells.items():
             cell.check_deadlines(self.get_time())
             self.receiver.note_backlog(cell_id)
