@@ -158,6 +158,19 @@ def test_top_scores_of_integers_without_labels_are_exact(client):
     }
 
 
+def test_ranking_that_exceeds_the_memory_is_refused(client):
+    inputs = {"a": np.ones((2000, 1), np.int8)}, {"m": np.ones((1, 2000), np.int8)}
+    summary = client.run_batch(*inputs, "scores", top_k=2000, client_memory=512 << 20)
+    assert "does not fit client_memory" in summary.failures["a__m.parquet"] and client.list_jobs() == []
+
+
+def test_row_groups_follow_the_memory(client):
+    inputs = {"a": np.ones((3000, 1), np.int8)}, {"m": np.ones((1, 1000), np.int8)}
+    for directory, size_bytes, row_group_count in [("large", 3 << 30, 1), ("small", 256 << 20, 2)]:
+        client.run_batch(*inputs, directory, format="parquet", client_memory=size_bytes)
+        assert pq.read_metadata(f"{directory}/a__m.parquet").num_row_groups == row_group_count
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_selection_equals_a_stable_sort(monkeypatch, seed):
     generator = np.random.default_rng(seed)

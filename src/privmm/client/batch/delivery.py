@@ -131,7 +131,7 @@ class Deliverer:
             location = self._ledger.get_output_location(product)
             with translate_denied_replacement(product), self._reserve_buffer(job) as size_bytes:
                 if plan.options.top_k:
-                    save_top_scores(job, location, as_float, product.names)
+                    save_top_scores(job, location, as_float, product.names, plan.options.client_memory // 2)
                 else:
                     job.save(location, as_float=as_float, names=product.names, buffer_size_bytes=size_bytes)
         elif plan.options.consumer is not None:

@@ -9,10 +9,13 @@ from numpy.typing import NDArray
 from privmm.client.formats import Location
 from privmm.client.formats.provenance import Provenance
 from privmm.client.job import Job
+from privmm.errors import InvalidInputError
 from privmm.tolerance import Indexes
 
 _BUFFER_CELL_COUNT = 1 << 22
 _TILE_CELL_COUNT = 1 << 16
+_BYTES_PER_RANK = 80
+"""Of the candidates, the sort and the table."""
 
 
 class TopScores(NamedTuple):
@@ -71,11 +74,17 @@ def _keep_highest(candidates: NDArray[Any], rows: Indexes, row_offset: int) -> N
     candidates[:, :count] = np.take_along_axis(candidates, indexes, axis=1)
 
 
-def save_top_scores(job: Job, location: Location, as_float: bool, names: tuple[str, str]) -> None:
+def save_top_scores(
+    job: Job, location: Location, as_float: bool, names: tuple[str, str], max_memory_bytes: int
+) -> None:
     """The ranks are those of the scores before the link and the dtype, which can make unequal ones equal."""
     from privmm.client.formats.table_writers import write_ranking
 
     labels, count, dtype = job.get_labels(), job.output_options.top_k or 0, float if as_float else np.int64
+    if _BYTES_PER_RANK * min(count, job.shape[0]) * job.shape[1] > max_memory_bytes:
+        raise InvalidInputError(
+            f"top_k={count} of {job.shape[1]} columns does not fit client_memory: raise that, or lower top_k"
+        )
     scores, rows = job.read_provisional_blocks(
         lambda blocks: select_top_scores(blocks, job.shape, count, dtype), as_float, location
     )

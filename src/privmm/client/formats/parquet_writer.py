@@ -12,8 +12,6 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, BinaryIO
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 _MAGIC = b"PAR1"
@@ -93,12 +91,13 @@ def _encode_column_templates(column_type: int) -> list[list[bytes]]:
     return [item.split(_encode_value(_BINARY, name)) for item in (element, chunk_start)]
 
 
-def _encode_texts(texts: Sequence[str]) -> Any:
-    """Return a buffer in which each text follows its length."""
-    values = pa.array(texts, pa.string()).cast(pa.binary())
-    lengths = pc.binary_length(values).view(pa.binary(4)).cast(pa.binary())
-    cells = pc.binary_join_element_wise(lengths, values, b"")
-    return cells.buffers()[2][: 4 * len(texts) + pc.sum(pc.binary_length(values)).as_py()]
+def _encode_texts(texts: Sequence[str]) -> bytearray:
+    """Return the UTF-8 of each text after its length, which takes four bytes."""
+    joined = "\0\0\0\0".join(["", *texts])
+    sizes = np.fromiter(map(len, texts if joined.isascii() else map(str.encode, texts)), np.int64, len(texts))
+    data = bytearray(joined, "utf-8")
+    np.ndarray(len(data) - 3, "<u4", data, strides=(1,))[np.cumsum(sizes + 4) - sizes - 4] = sizes
+    return data
 
 
 class ParquetWriter:

@@ -39,7 +39,8 @@ _MAX_RELIABLE_RATIO = 100
 """Of a bound to the default tolerance. Beyond it, the scores that set the tolerance may be mostly error."""
 _MIN_WIDTH = 64
 """Narrower models get blocks of one height, and so share a cached cohort."""
-_PREDICTION_MARGIN = 4
+_PREDICTION_MARGIN = 2
+"""Beside that of `bound_spreads_quickly` on few rows, whose lowest column is about 1.5 times too low."""
 PREDICTION_ROW_COUNT = 128
 _BLOCK_BYTES = 4 << 20
 """The steps of a block's conversion find it in the CPU's cache."""
