@@ -1,4 +1,4 @@
-"""The CPU time to write 4e7 scores as Parquet: with Arrow's writer, as up to version 0.3.3, and with privmm's.
+"""The CPU time to write 4e7 scores as Parquet: with Arrow's writer, as in version 0.3.3, and with privmm's.
 
 journal/output-path.md has the results. Usage: python -m benchmarks.alternatives.arrow_parquet_writer
 """

@@ -41,7 +41,7 @@ _S_PER_UPLOADED_BYTE = 2e-9
 _S_PER_DOWNLOADED_SCORE = 12e-9
 _S_PER_WRITTEN_SCORE = {"npy": 10e-9, "parquet": 15e-9, "pq": 15e-9, "csv": 110e-9, "tsv": 110e-9}
 _S_PER_COMPRESSED_SCORE = 400e-9
-_S_PER_RANKED_SCORE = 15e-9
+_S_PER_RANKED_SCORE = 25e-9
 
 
 class BatchEstimate(msgspec.Struct, kw_only=True):

@@ -32,6 +32,8 @@ from privmm.protocol.api import QUEUE_FULL_MESSAGE, Consumer
 _UPLOAD_THREAD_COUNT = 2
 _MAX_UPLOAD_ATTEMPT_COUNT = 3
 _FULL_QUEUE_DELAY_S = 1.0
+_MEMORY_PER_WRITER_BYTES = 512 << 20
+"""Of `client_memory`. A writer of 4,000 columns holds about a quarter of this."""
 
 
 def _wait_for_all(futures: Sequence[Future[None]]) -> None:
@@ -380,6 +382,9 @@ class BatchRunner:
             if self._plan.options.consumer:
                 self._calls.run_call(job, len(product.unpack()), deliver_job, self._stop_after_error)
             else:
+                if isinstance(job, StreamedJob):
+                    max_count = max(2, self._plan.options.client_memory // _MEMORY_PER_WRITER_BYTES)
+                    self._client._connection.run(self._stream.admit_job(job.info.run_id, max_count))
                 deliver_job(job)
         self._budget.release()
         self._client._connection.schedule(self._stream.forget_job, job.info.run_id)

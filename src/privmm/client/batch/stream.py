@@ -39,6 +39,9 @@ class BlockStream:
         self._blocks: dict[str, list[HeldBlock]] = {}
         self._delivered_rows: dict[str, int] = {}
         self._reading_run_ids: set[str] = set()
+        self._admitted_run_ids: set[str] = set()
+        self._starved_run_ids: set[str] = set()
+        """The products whose readers wait for a block that the cluster has yet to compute."""
         self._lost_ids: set[int] = set()
         self._local_hosts = LocalHosts()
         self._error: BaseException | None = None
@@ -71,7 +74,18 @@ class BlockStream:
         self._connection.watcher.unsubscribe([run_id], self._record_outcome)
         for entries in (self.outcomes, self._delivered_rows):
             entries.pop(run_id, None)
-        self._reading_run_ids.discard(run_id)
+        for run_ids in (self._reading_run_ids, self._admitted_run_ids):
+            run_ids.discard(run_id)
+        self._announce_change()
+
+    async def admit_job(self, run_id: str, max_count: int) -> None:
+        """Wait while `max_count` products are read, since each takes memory.
+
+        If all of them wait for blocks, admit one more: its unread blocks may keep theirs from being computed.
+        """
+        admitted = self._admitted_run_ids
+        await self._wait_until(lambda: len(admitted) < max_count or admitted <= self._starved_run_ids)
+        admitted.add(run_id)
 
     async def wait_for_jobs(self, run_ids: Collection[str]) -> list[str]:
         """Return those of the watched `run_ids` that can be read or have ended, once there is one."""
@@ -87,7 +101,7 @@ class BlockStream:
         row, deadline, failure_count = 0, None, 0
         self._reading_run_ids.add(run_id)
         while row < shape[0]:
-            await self._wait_until(lambda: run_id in self.outcomes or self._find_band(run_id, row, shape[1]))  # noqa: B023
+            await self._wait_for_band(run_id, row, shape[1])
             if run_id in self.outcomes:
                 return
             try:
@@ -116,6 +130,17 @@ class BlockStream:
                     ) from error
                 self._has_news.set()
                 await asyncio.sleep(RETRY_DELAY_S / 5)
+
+    async def _wait_for_band(self, run_id: str, row: int, column_count: int) -> None:
+        """Also return once the job has ended."""
+        self._starved_run_ids.add(run_id)
+        self._announce_change()
+        try:
+            await self._wait_until(
+                lambda: run_id in self.outcomes or self._find_band(run_id, row, column_count)
+            )
+        finally:
+            self._starved_run_ids.discard(run_id)
 
     def _find_band(self, run_id: str, row: int, column_count: int) -> list[HeldBlock]:
         """Return blocks that hold each entry of `row` once, or nothing."""
