@@ -5,11 +5,14 @@ import re
 import numpy as np
 import pytest
 
+from privmm.protocol.dealing_messages import OpenDealing, Subshares
+from privmm.testing.peers import load_peer_log
 from tests.cluster.support import (
     SMALL_SHARD_MEMORY_BYTES,
     check_result,
     draw_inputs,
     find_leader,
+    keep_minimal_fleet,
     list_worker_names,
     patch_nodes,
     reset_cluster,
@@ -76,20 +79,24 @@ def test_an_exclusion_and_a_failover_during_a_job(cluster, client):
     reset_cluster(cluster, client)
 
 
-def test_workers_without_a_peer_port_get_dealt_shares(cluster, client, tmp_path):
-    portless_workers = cluster.workers[:4]
-    configs = [worker.config_path.read_text() for worker in portless_workers]
-    for worker, config in zip(portless_workers, configs, strict=True):
-        worker.config_path.write_text(re.sub(r"(?m)^peer_(port|host) = .*\n", "", config))
-        worker.restart()
+def test_a_worker_without_a_peer_port_gets_dealt_shares(cluster, client, tmp_path):
+    """Every cell needs its piece, since only 2T + 1 workers run."""
+    worker = cluster.workers[0]
+    config = worker.config_path.read_text()
+    worker.config_path.write_text(re.sub(r"(?m)^peer_(port|host) = .*\n", "", config))
+    worker.restart()
     cluster.wait_until_ready()
-    set_profiles(portless_workers, tmp_path)
-    wait_until(lambda: sum(worker.peer_roles == "none" for worker in client.list_workers()) == 4)
+    worker.config_path.write_text(config)
+    keep_minimal_fleet(cluster, client)
+    set_profiles([worker], tmp_path)
+    wait_until(
+        lambda: [item.peer_roles for item in client.list_workers() if item.name == worker.name] == ["none"]
+    )
     check_is_dealt(run_job(client, 0, SHAPE))
-    assert len({share.point for share in load_shares(tmp_path)}) == 4
-    for worker, config in zip(portless_workers, configs, strict=True):
-        worker.config_path.write_text(config)
-        worker.restart()
+    [records] = load_peer_log(tmp_path).values()
+    assert any(isinstance(record.message, Subshares) and record.payload for record in records)
+    assert not any(isinstance(record.message, OpenDealing) for record in records)
+    worker.restart()
 
 
 def test_newcomers_get_dealt_shares_with_z_from_an_entropy_device(tmp_path):
