@@ -93,7 +93,7 @@ def test_a_worker_without_a_peer_port_gets_dealt_shares(cluster, client, tmp_pat
         lambda: [item.peer_roles for item in client.list_workers() if item.name == worker.name] == ["none"]
     )
     check_is_dealt(run_job(client, 0, SHAPE))
-    [records] = load_peer_log(tmp_path).values()
+    [records] = load_peer_log(tmp_path / worker.name).values()
     assert any(isinstance(record.message, Subshares) and record.payload for record in records)
     assert not any(isinstance(record.message, OpenDealing) for record in records)
     worker.restart()

@@ -1,5 +1,6 @@
 """Dealing under the production scheduler, with the PrivacyChecker on every dealer's input and subshare."""
 
+import functools
 from unittest.mock import Mock
 
 import pytest
@@ -35,19 +36,22 @@ def list_dealings(cluster):
     ]
 
 
+@functools.cache
+def simulate_jobs(behavior, data_path="peers"):
+    """Return the duration, and the bytes that the shards sent."""
+    duration_s = (cluster := create_cluster(behavior, data_path)).run_jobs(JOBS)
+    assert not cluster.excluded_keys
+    return duration_s, cluster.byte_counts["shares"]
+
+
 @pytest.mark.parametrize("behavior", ["bad_dealer", "silent_peer", "paused"])
 def test_a_hostile_tenth_of_the_dealers_costs_little_time_and_few_bytes(behavior):
-    honest, hostile = create_cluster(), create_cluster(behavior)
-    durations_s = [cluster.run_jobs(JOBS) for cluster in (honest, hostile)]
-    assert durations_s[1] < 1.5 * durations_s[0] and not hostile.excluded_keys
-    assert hostile.byte_counts["shares"] < 1.3 * honest.byte_counts["shares"]
+    (duration_s, size_bytes), (honest_s, honest_bytes) = simulate_jobs(behavior), simulate_jobs("honest")
+    assert duration_s < 1.5 * honest_s and size_bytes < 1.3 * honest_bytes
 
 
 def test_dealing_sends_fewer_bytes_than_the_direct_path():
-    clusters = create_cluster(), create_cluster(data_path="direct")
-    for cluster in clusters:
-        cluster.run_jobs(JOBS)
-    assert clusters[0].byte_counts["shares"] < 0.7 * clusters[1].byte_counts["shares"]
+    assert simulate_jobs("honest")[1] < 0.7 * simulate_jobs("honest", "direct")[1]
 
 
 @pytest.mark.parametrize("fault", ["failover", "exclusion"])
