@@ -136,7 +136,7 @@ def parse_options():
     add("--threads", dest="thread_count", type=int, help="of each worker")
     add("--collusion-threshold", type=int)
     add("--behaviors", nargs="+", choices=SIMULATED_BEHAVIORS + PEER_BEHAVIORS, default=["random"])
-    add("--data-path", choices=["auto", "direct", "peers"])
+    add("--data-path", choices=["auto", "direct", "peers", "dealt", "collected"])
     add("--replaced-fraction", type=float, help="of the fleet, by new identities, evenly over the jobs")
     add(
         "--simulate-pulls",
@@ -145,6 +145,7 @@ def parse_options():
         const=False,
         help="needed for bad dealers",
     )
+    add("--simulated-jobs", dest="simulated_job_count", type=int, help="the rest are extrapolated")
     add("--seed", type=int)
     night.set_defaults(function=print_nights, preset=Night())
     return parser.parse_args()

@@ -46,7 +46,7 @@ class CoarseRecipient(PeerRole):
         if isinstance(message, messages.DealingSealed):
             worker, slicing = self._worker, message.slicing
             size_bytes = slicing.threshold * slicing.subshare_size_bytes
-            self._cluster.totals.peer_bytes += size_bytes
+            self._cluster.peer_bytes += size_bytes
             worker.charge_traffic(size_bytes)
             cpu_s = get_cpu_s(slicing, slicing.threshold, slicing.slice_count)
             worker.preempt_tasks(cpu_s)

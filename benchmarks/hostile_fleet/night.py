@@ -59,6 +59,8 @@ class Night(NamedTuple):
     replaced_fraction: float = 0.0
     """Of the fleet: the oldest workers that new identities replace, evenly over the jobs."""
     is_dealing_coarse: bool = True
+    simulated_job_count: int | None = None
+    """The run stops after this many jobs. The others are taken to end at the rate of its last third."""
 
     @property
     def settings(self):
@@ -122,7 +124,6 @@ class NightRun:
         self._batch = SimulatedBatch([job for jobs in self._groups for job in jobs])
         self._unfinished = [set(jobs) for jobs in self._groups]
         self._uploaded_ids, self._started_count = set(), 0
-        self.group_times_s, self._started_at = [], cluster.clock.now
         cluster.on_job_finished = self._finish_job
 
     def run(self):
@@ -135,9 +136,16 @@ class NightRun:
             cluster.clock.call_at(started_at + night.loss_at_s, self._remove_tenth)
         self._start_groups()
         with force_splits(night.splits):
-            if not cluster.clock.run_until(lambda: not self._unfinished, 1e5):
+            count = night.simulated_job_count or night.cohort_count * night.model_count
+            if not cluster.clock.run_until(lambda: len(cluster.finish_times) >= count, 1e5):
                 raise TimeoutError(f"{night} did not end")
         return cluster.clock.now - started_at
+
+    def extrapolate_remaining_time(self):
+        times_s = sorted(self.cluster.finish_times.values())
+        last_times_s = times_s[-2 - len(times_s) // 3 :]
+        job_s = (last_times_s[-1] - last_times_s[0]) / max(1, len(last_times_s) - 1)
+        return job_s * (self._night.cohort_count * self._night.model_count - len(times_s))
 
     def _choose_dealing(self):
         night = self._night
@@ -191,8 +199,6 @@ class NightRun:
 
     def _finish_job(self, job):
         self._unfinished = [jobs for jobs in (jobs - {job} for jobs in self._unfinished) if jobs]
-        if len(self._groups) - len(self._unfinished) > len(self.group_times_s):
-            self.group_times_s.append(self.cluster.clock.now - self._started_at)
         self._replace_workers()
         self._start_groups()
 
@@ -214,7 +220,7 @@ def describe_night(night):
     """Simulate `night`, and return its time, its traffic, and how busy the links and the workers were."""
     run = NightRun(night)
     duration_s, cluster = run.run(), run.cluster
-    job_count = night.cohort_count * night.model_count
+    job_count = len(cluster.finish_times)
     plans = dict.fromkeys(
         f"{layout.code.splits} R={layout.code.recovery_threshold} x{layout.block_count} {estimate.limit}"
         + " dealt" * workload.paths.is_dealt
@@ -231,10 +237,10 @@ def describe_night(night):
     return (
         f"{night.fleet}, {night.behavior}, {'; '.join(plans)}: "
         f"{duration_s:.0f} s ({duration_s / 60:.1f} min), {cluster.new_plan_count} new plans\n"
-        f"  groups end at {[round(time_s) for time_s in run.group_times_s]} s\n"
+        f"  {job_count} jobs ended; all would after {duration_s + run.extrapolate_remaining_time():.0f} s\n"
         f"  GB a job: {total_bytes / job_count / 1e9:.1f} = "
         + " + ".join(f"{size:.3g} {kind}" for kind, size in gigabytes.items())
-        + f"; {cluster.totals.peer_bytes / job_count / 1e9:.1f} between workers\n"
+        + f"; {cluster.peer_bytes / job_count / 1e9:.1f} between workers\n"
         f"  links: {total_bytes / duration_s / 1e9:.2f} GB/s, "
         f"{total_bytes / duration_s / RAW_RATES.total / night.link_factor:.0%} of raw TCP; busy "
         + ", ".join(f"{name} {min(values):.0%} to {max(values):.0%}" for name, values in busy.items())

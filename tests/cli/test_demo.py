@@ -31,6 +31,7 @@ def test_demo_passes_from_a_wheel_outside_the_checkout(tmp_path):
     assert Path(module_path).is_relative_to(tmp_path)
     output = subprocess.check_output([python.with_name("privmm"), "demo", "--workers", "20"], text=True)
     assert "all 2 liars, and none of the 18 honest workers" in output and "The demo passed" in output
+    assert "between them" in output
 
 
 @pytest.mark.parametrize(("fault", "message"), [("product", "differs"), ("exclusion", "worker-3")])

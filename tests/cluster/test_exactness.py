@@ -93,7 +93,7 @@ def test_matrix_times_itself(client):
 
 
 def test_share_larger_than_one_frame(client):
-    status = run_job(client, 0, (1, 60_000, 200))
+    status = run_job(client, 0, (1, 60_000, 300))  # Large enough for any P that 12 workers allow.
     assert status.sent_bytes > Connection.max_payload_bytes * status.plan.recovery_threshold / 2
 
 

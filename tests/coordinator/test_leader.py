@@ -268,9 +268,7 @@ async def test_exclusions_that_precede_the_fleet_report_are_no_disconnections(le
 async def test_plan_for_a_consumer_is_not_transposed_for_a_small_gain(leader, monkeypatch):
     """A transposed product must be stored. The patch makes each transposed plan a third cheaper."""
     get_penalty = planner._get_penalty
-    monkeypatch.setattr(
-        planner, "_get_penalty", lambda c, problem: get_penalty(c, problem) / 1.5**c.transposed
-    )
+    monkeypatch.setattr(planner, "_get_penalty", lambda c, *rest: get_penalty(c, *rest) / 1.5**c.transposed)
     monkeypatch.setattr(planner, "plan_product", planner.plan_product.__wrapped__)
     await leader.dispatcher.streams.poll(
         "consumer", StreamPoll(session_id="session", delivered_rows={}, reading_run_ids=())

@@ -144,7 +144,8 @@ def create_night_fleet(total_bytes_per_second):
 def test_slow_coordinator_links_get_a_code_that_moves_fewer_bytes():
     slow, fast = (plan_product(NIGHT, create_night_fleet(rate)) for rate in (2e9, 2e10))
     assert fast.layout.code.recovery_threshold <= 0.57 * 300 < slow.layout.code.recovery_threshold <= 225
-    assert sum(slow.estimate[-2:]) < 0.85 * sum(fast.estimate[-2:])
+    slow_bytes, fast_bytes = (item.estimate.share_bytes + item.estimate.piece_bytes for item in (slow, fast))
+    assert slow_bytes < 0.85 * fast_bytes
 
 
 @pytest.mark.parametrize("total_bytes_per_second", np.geomspace(2e8, 1e11, 12))

@@ -65,6 +65,15 @@ def test_a_share_is_dealt_only_to_a_group_for_which_that_sends_fewer_bytes():
     } == {("newcomer",)}
 
 
+def test_no_dealing_is_forced_on_so_few_dealers_that_it_would_cost_many_direct_waves(monkeypatch):
+    monkeypatch.setattr("privmm.coding.geometry.SharingGeometry.coefficient_count", 45)
+    harness = Harness(14)
+    for index in range(6):
+        harness.add_worker(f"p{index}", has_peer_port=True)
+    harness.add_job("j", paths=FORCED)
+    assert not list_dealers(harness)
+
+
 def test_authors_keep_collected_pieces_until_the_cell_closes():
     harness, authors = start_collected_cell()
     assert not set(harness.list_cancelled()) & set(authors)

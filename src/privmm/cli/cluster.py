@@ -190,8 +190,8 @@ def show_policy(client: "Client", as_json: bool) -> None:
 @click.option("--max-holder-ratio", type=click.FloatRange(min=1), help=_HOLDER_RATIO_HELP)
 @click.option(
     "--data-path",
-    type=click.Choice(["auto", "direct", "peers"]),
-    help="Whether workers deal shares and collect pieces: where that is faster, never, or wherever they can.",
+    type=click.Choice(["auto", "direct", "peers", "dealt", "collected"]),
+    help="Whether workers deal shares and collect pieces: where that is faster, never, both, or only one.",
 )
 @click.option("--allow-weaker", is_flag=True, help="Confirm a change that weakens privacy.")
 @pass_target

@@ -41,12 +41,12 @@ def _create_profiles(worker_count: int, liar_count: int) -> "dict[int, WorkerPro
     }
 
 
-def _run_night(client: "Client", generator: "Generator") -> None:
+def _run_night(client: "Client", generator: "Generator", cohort_count: int, model_count: int) -> None:
     import numpy as np
 
     started_at = time.monotonic()
-    cohorts = [generator.integers(-(2**15), 2**15, _SHAPE[:2], np.int16) for _ in range(_COHORT_COUNT)]
-    models = [generator.integers(-(2**15), 2**15, _SHAPE[1:], np.int16) for _ in range(_MODEL_COUNT)]
+    cohorts = [generator.integers(-(2**15), 2**15, _SHAPE[:2], np.int16) for _ in range(cohort_count)]
+    models = [generator.integers(-(2**15), 2**15, _SHAPE[1:], np.int16) for _ in range(model_count)]
     jobs = client.submit_grid(map(client.upload, cohorts), map(client.upload, models), deadline_s=_DEADLINE_S)
     for job, (cohort, model) in zip(jobs, itertools.product(cohorts, models), strict=True):
         # Every partial sum is below 2**53, so the float64 product is exact.
@@ -54,6 +54,7 @@ def _run_night(client: "Client", generator: "Generator") -> None:
         if not np.array_equal(job.result(), expected):
             raise PrivmmError(f"the product of job {job.id} differs from NumPy's")
     statuses = [job.get_status() for job in jobs]
+    peer_bytes = sum(status.peer_bytes for status in statuses)
     print_line(
         f"{len(jobs)} int16 products of {format_shape(_SHAPE)} took {time.monotonic() - started_at:.1f} s, "
         "and each equals NumPy's exactly."
@@ -61,7 +62,8 @@ def _run_night(client: "Client", generator: "Generator") -> None:
     print_line(
         f"Pieces: {sum(status.accepted_piece_count for status in statuses)} accepted, "
         f"{sum(status.rejected_piece_count for status in statuses)} rejected. Traffic with workers: "
-        f"{format_size(sum(status.sent_bytes + status.received_bytes for status in statuses))}."
+        f"{format_size(sum(status.sent_bytes + status.received_bytes for status in statuses))}"
+        + (f", and {format_size(peer_bytes)} between them." if peer_bytes else ".")
     )
 
 
@@ -77,8 +79,8 @@ def run_demo(
 ) -> None:
     """Run and check a small night on a local cluster.
 
-    A tenth of the workers lie and half are slowed. The exit status is 0 only if every product equals
-    NumPy's, and the excluded workers are exactly the liars.
+    A tenth of the workers lie and half are slowed. The last products take the peer paths. The exit
+    status is 0 only if every product equals NumPy's, and the excluded workers are exactly the liars.
     """
     import numpy as np
 
@@ -102,9 +104,15 @@ def run_demo(
         liar_names = {worker.name for worker in cluster.workers[:liar_count]}
         # A liar can be caught only once one of its bad pieces is among the first to arrive.
         for _ in range(_MAX_NIGHT_COUNT):
-            _run_night(client, generator)
-            if liar_names <= (excluded_names := _get_excluded_names(client)):
+            _run_night(client, generator, _COHORT_COUNT, _MODEL_COUNT)
+            if liar_names <= _get_excluded_names(client):
                 break
+        print_line(
+            "Now the workers deal the shares and collect the pieces, as they would behind a thin uplink."
+        )
+        client.set_policy(data_path="peers")
+        _run_night(client, generator, 1, 2)
+        excluded_names = _get_excluded_names(client)
     if excluded_names != liar_names:
         raise PrivmmError(
             f"liars that were not excluded: {sorted(liar_names - excluded_names)}; "

@@ -1,5 +1,7 @@
 """Volatile measurements of a coordinator. Only the leader's have workers and jobs."""
 
+from collections.abc import Sequence
+
 import msgspec
 
 from privmm.protocol.counters import Counters
@@ -28,6 +30,15 @@ class WorkerReport(msgspec.Struct):
     peer_roles: PeerRoleState = "none"
     is_local: bool = False
     """Whether it connects from the leader's own machine."""
+
+
+def count_peers(workers: Sequence[WorkerReport]) -> int:
+    """Return the distinct points of the workers that can deal and collect."""
+    return len({worker.point for worker in workers if worker.peer_roles == "active"})
+
+
+def is_fleet_local(workers: Sequence[WorkerReport]) -> bool:
+    return 2 * sum(worker.is_local for worker in workers) > len(workers)
 
 
 class Telemetry(msgspec.Struct):

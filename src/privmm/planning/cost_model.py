@@ -177,6 +177,8 @@ class Estimate(NamedTuple):
     share_bytes: float
     piece_bytes: float
     peer_bytes: float = 0.0
+    worker_s: float = 0.0
+    """What `swinging_s` would be if the trusted side took no time, and all workers held the shares."""
 
 
 def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> list[Estimate]:
@@ -220,6 +222,9 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     degraded_s = _find_finish_times([(_FAST_FRACTION, worker_s), (_SLOW_FRACTION, slow_s)], fractions)
     classes = [(_SWINGING_FRACTION, worker_s), (_SWINGING_FRACTION, slow_s)]
     swinging_s = np.maximum(healthy_s, _find_finish_times(classes, fractions))
+    # A recipient needs most dealers, so the slow ones set the pace of every dealing.
+    dealing_s = is_dealt * SLOWDOWN * worker_s[:, 0, 0]
+    swinging_s, degraded_s = np.maximum(swinging_s, dealing_s), np.maximum(degraded_s, dealing_s)
     degraded_s += _TAIL_TASK_COUNT * task_s / job_counts
     latency_s = (download_s[:, :, -1].sum(axis=1) + arithmetic_s + upload_s) / cell_counts
     tail_s = _TRUSTED_TAIL_TASK_COUNT * latency_s / job_counts
@@ -230,20 +235,12 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
         transfer_s = max(link_s[index, -1], SLOWDOWN * reused_count * s_per_residue)
         limit: Limit = "link" if transfer_s > arithmetic_s[index] and not is_dealt[index] else "compute"
         times_s = healthy_s[index], swinging_s[index], degraded_s[index]
-        all_holders = _add_trusted_side(workload, fleet, usages[index], limit, times_s, tail_s[index])
-        # With few holders, a slow one must serve every cell.
-        holder_count = min(fleet.usable_count, HOLDER_MARGIN * workload.code.recovery_threshold)
-        usage, full_s = _estimate_usage(workload, fleet, holder_count), worker_s[index, 0, -1]
-        # One that replaces a malicious holder starts only after the first window of cells.
-        window_fraction = min(
-            1.0, count_window_cells(fleet.shard_count) / (workload.cell_count * workload.job_count)
-        )
-        replacement_s = window_fraction * _estimate_trusted_time(workload, fleet, usage)
-        times_s = full_s, SLOWDOWN * full_s, SLOWDOWN * full_s + replacement_s
-        few_holders = _add_trusted_side(workload, fleet, usage, "trusted", times_s, tail_s[index])
-        estimates.append(
-            min(few_holders, all_holders, key=lambda item: compute_cost(item, fleet, workload.job_count))
-        )
+        options = [_add_trusted_side(workload, fleet, usages[index], limit, times_s, tail_s[index])]
+        # A dealing serves all workers at the price of a few, and later holders would get direct copies.
+        if not is_dealt[index]:
+            options.insert(0, _estimate_few_holders(workload, fleet, worker_s[index, 0, -1], tail_s[index]))
+        best = min(options, key=lambda item: compute_cost(item, fleet, workload.job_count))
+        estimates.append(best._replace(worker_s=float(swinging_s[index])))
     return estimates
 
 
@@ -263,6 +260,19 @@ def get_peer_setup_time(fleet: FleetSummary) -> float:
     return JOB_LATENCY_S + workers_per_core * fleet.peer_count * _S_PER_PEER_CONNECTION
 
 
+def _estimate_few_holders(workload: Workload, fleet: FleetSummary, full_s: float, tail_s: float) -> Estimate:
+    """`full_s` is a full-speed worker's time for all cells. With few holders, a slow one serves them all."""
+    holder_count = min(fleet.usable_count, HOLDER_MARGIN * workload.code.recovery_threshold)
+    usage = _estimate_usage(workload, fleet, holder_count)
+    # One that replaces a malicious holder starts only after the first window of cells.
+    window_fraction = min(
+        1.0, count_window_cells(fleet.shard_count) / workload.cell_count / workload.job_count
+    )
+    replacement_s = window_fraction * _estimate_trusted_time(workload, fleet, usage)
+    times_s = full_s, SLOWDOWN * full_s, SLOWDOWN * full_s + replacement_s
+    return _add_trusted_side(workload, fleet, usage, "trusted", times_s, tail_s)
+
+
 def _add_trusted_side(
     workload: Workload,
     fleet: FleetSummary,
@@ -280,7 +290,9 @@ def _add_trusted_side(
     if fleet.shared_core_count:  # The roles then delay the shards too.
         extra_s += _get_role_cpu_time(usage, fleet) / fleet.shared_core_count
     floors_s = trusted_s, trusted_s, hostile_s + tail_s
-    healthy_s, swinging_s, degraded_s = (extra_s + np.maximum(times_s, floors_s)).tolist()
+    healthy_s, swinging_s, degraded_s = (
+        np.maximum(times_s, floors_s) + extra_s * np.array([1, 1, 2])
+    ).tolist()
     return Estimate(limit, healthy_s, swinging_s, degraded_s, *usage[:4])
 
 

@@ -4,8 +4,8 @@ import math
 from fractions import Fraction
 from typing import Literal, NamedTuple
 
-DataPath = Literal["auto", "direct", "peers"]
-"""The policy: the planner chooses, no peer is used, or peers are used wherever the fleet allows."""
+DataPath = Literal["auto", "direct", "peers", "dealt", "collected"]
+"""The policy. With `auto` the planner chooses. Each other value names one of FIXED_PATHS."""
 
 MALICIOUS_FRACTION = Fraction(1, 10)
 """Promise 5 holds while at most this fraction of the workers is malicious."""
@@ -16,10 +16,16 @@ class Paths(NamedTuple):
     """Whether a share is dealt to any group of recipients for which that sends fewer bytes."""
     is_collected: bool = False
     is_forced: bool = False
-    """Whether a share is dealt to any group at all."""
+    """Whether it is also dealt to its first group, and to any group of over a tenth of the fleet."""
 
 
 DIRECT_PATHS = Paths()
+FIXED_PATHS: dict[DataPath, Paths] = {
+    "direct": DIRECT_PATHS,
+    "peers": Paths(is_dealt=True, is_collected=True, is_forced=True),
+    "dealt": Paths(is_dealt=True, is_forced=True),
+    "collected": Paths(is_collected=True),
+}
 
 
 def count_slices(dealer_count: int, mask_count: int, worker_count: int) -> int:

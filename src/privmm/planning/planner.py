@@ -13,6 +13,7 @@ from privmm.field.primes import count_primes
 from privmm.planning import memory
 from privmm.planning.cost_model import (
     BYTES_PER_RESIDUE,
+    S_PER_SHARE_BYTE,
     Estimate,
     FleetSummary,
     Traffic,
@@ -21,10 +22,8 @@ from privmm.planning.cost_model import (
     estimate_workloads,
     get_peer_setup_time,
 )
-from privmm.planning.paths import Paths
+from privmm.planning.paths import DIRECT_PATHS, FIXED_PATHS, Paths
 
-AUTO_USES_PEERS = False
-"""Off until both peer paths have run on a cluster."""
 MAX_CELL_COUNT = 1 << 20
 """Of one job. The error bound in docs/security.md depends on it."""
 MAX_BLOCK_COUNT = 1 << 17
@@ -42,9 +41,8 @@ _LARGE_RECOVERY_FRACTIONS = (0.75, 0.72, 0.69, 0.66, 0.63, 0.6)
 The rest of the fleet is slack for a malicious tenth and for reclaimed workers."""
 _MAX_KEPT_RECOVERY_FRACTION = 0.95
 """Of the usable workers. A code in use is kept until it needs more."""
-FLEET_GROWTH_FACTOR = 1.5
-"""A fleet that has grown this much exceeds the holder limits. Its new sharings may as well have a new
-code."""
+_MIN_GAIN_FACTOR = 1.04
+"""A batch's code is reconsidered once the fleet has grown this much, and changed if that gains as much."""
 _BATCH_CELL_COUNT = 72  # With many, a slow worker's last task is a small part of the time.
 _INTERMEDIATE_CELL_COUNT = 12  # Enough for that where the shards are the limit, with fewer messages.
 _COLLECTED_CELL_COUNTS = (144, 288, 576, 1152)
@@ -75,6 +73,7 @@ _MAX_INTERLEAVE_COUNT = 6
 _CACHE_FRACTION = 0.9  # The rest holds shares in transit.
 _TRANSPOSITION_PENALTY = 1.15
 _STREAM_TRANSPOSITION_PENALTY = 2.0  # A transposed product has no row order, so it must be stored.
+_PEER_PATH_PENALTY = 1.1  # The direct path has fewer parts that can fail, so it wins a close comparison.
 _CODE_CHANGE_PENALTY = 2.5  # A second code in a batch shares the other jobs' matrices twice.
 
 
@@ -99,8 +98,8 @@ class BatchCode(NamedTuple):
     code: Code
     worker_count: int
 
-    def get_code(self, worker_count: int) -> Code | None:
-        return self.code if worker_count < FLEET_GROWTH_FACTOR * self.worker_count else None
+    def is_outgrown(self, worker_count: int) -> bool:
+        return worker_count >= _MIN_GAIN_FACTOR * self.worker_count
 
 
 class Problem(NamedTuple):
@@ -111,6 +110,8 @@ class Problem(NamedTuple):
     stores_masks: bool = False
     batch_code: Code | None = None
     """The code of the batch's earlier jobs."""
+    remaining_job_count: int | None = None
+    """Set if the fleet has outgrown `batch_code`: the jobs that could repay another code's sharings."""
     previous: Layout | None = None
     """A layout with committed result blocks. The new layout subdivides its blocks."""
     min_stripe_count: int = 1
@@ -160,31 +161,38 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
     """Return the cheapest layout. The fleet must have at least the minimum recovery threshold."""
 
     def get_cost(option: tuple[_Candidate, Estimate]) -> float:
-        return compute_cost(option[1], fleet, problem.job_count) * _get_penalty(option[0], problem)
+        return compute_cost(option[1], fleet, problem.job_count) * _get_penalty(*option, problem, fleet)
 
-    is_forced = fleet.data_path == "peers"
-    paths = Paths(is_forced, is_forced and not problem.stores_masks, is_forced)
+    paths = FIXED_PATHS.get(fleet.data_path, DIRECT_PATHS)
+    paths = paths._replace(is_collected=False) if problem.stores_masks else paths
     if not (options := _estimate_candidates(problem, fleet, paths, is_b_awaited=False)):
         raise build_limit_error(fleet)
     best, estimate = min(options, key=get_cost)
     cohort_cell_count = best.workload.cell_count * problem.get_factors(best.transposed)[0].reuse_count
-    if (
+    is_b_awaited = (
         estimate.limit == "link"
         and problem.job_count > 1
         and cohort_cell_count > memory.MIN_WINDOW_CELL_COUNT
-    ):
-        options = _estimate_candidates(problem, fleet, paths, is_b_awaited=True)
+    )
+    if is_b_awaited:
+        options = _estimate_candidates(problem, fleet, paths, is_b_awaited)
         best, estimate = min(options, key=get_cost)
-    # No peer path can win if the whole batch takes less than its setup. That keeps small plans quick.
-    if problem.job_count * estimate.swinging_s > get_peer_setup_time(fleet):
+    # Peer paths only relieve the trusted side, so this bounds their time. It keeps most plans quick.
+    min_peer_s = min(item.worker_s for _, item in options) + get_peer_setup_time(fleet) / problem.job_count
+    if estimate.swinging_s > _PEER_PATH_PENALTY * min_peer_s:
+        is_code_kept = best.workload.code == problem.batch_code and not problem.remaining_job_count
         for paths in _list_optional_paths(problem, fleet):
-            options += _estimate_candidates(problem, fleet, paths, is_b_awaited=False)
+            options += _estimate_candidates(problem, fleet, paths, is_b_awaited, is_code_kept)
         best, estimate = min(options, key=get_cost)
     layout, code = _build_layout(best, problem), best.workload.code
     if not is_within_limits(layout.a.range_count, layout.b.range_count, layout.a.part_count):
         raise build_limit_error(fleet)  # Subdividing `problem.previous` added ranges.
     a, b = problem.get_factors(best.transposed)
-    limit = {"compute": "worker CPU", "link": "worker links", "trusted": "the coordinators"}[estimate.limit]
+    is_trusted_limit = (
+        estimate.limit == "trusted" or estimate.swinging_s > _PEER_PATH_PENALTY * estimate.worker_s
+    )
+    worker_limit = "worker links" if estimate.limit == "link" else "worker CPU"
+    limit = "the coordinators" if is_trusted_limit else worker_limit
     reason = (
         f"K, P, L = {code.splits} needs {code.recovery_threshold} pieces a stripe from "
         f"{fleet.usable_count} usable workers; {layout.block_count} stripes"
@@ -201,7 +209,7 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
 
 def _list_optional_paths(problem: Problem, fleet: FleetSummary) -> list[Paths]:
     """With an entropy device, pads would weaken secrecy, and only the shards that can read it could deal."""
-    if fleet.data_path != "auto" or not fleet.peer_count or problem.stores_masks or not AUTO_USES_PEERS:
+    if fleet.data_path != "auto" or not fleet.peer_count or problem.stores_masks:
         return []
     return [Paths(is_dealt=True), Paths(is_collected=True), Paths(is_dealt=True, is_collected=True)]
 
@@ -215,7 +223,7 @@ def _describe_paths(paths: Paths) -> str:
 
 
 def _estimate_candidates(
-    problem: Problem, fleet: FleetSummary, paths: Paths, is_b_awaited: bool
+    problem: Problem, fleet: FleetSummary, paths: Paths, is_b_awaited: bool, is_code_kept: bool = False
 ) -> list[tuple[_Candidate, Estimate]]:
     """`is_b_awaited` is whether the first matrix of side a fills the window while all of side b arrives."""
     orientations = (problem.previous.a.transposed,) if problem.previous else (False, True)
@@ -223,6 +231,7 @@ def _estimate_candidates(
         candidate
         for transposed in orientations
         for code in _iterate_codes(transposed, problem, fleet)
+        if code == problem.batch_code or not is_code_kept
         for group_factor in ((1, _SLOW_LINK_GROUP_FACTOR) if is_b_awaited else (1,))
         for part_factor in ((1,) if transposed or _fits_cache(code, problem, fleet) else _PART_FACTORS)
         for candidate in _iterate_candidates(
@@ -279,13 +288,22 @@ def build_limit_error(fleet: FleetSummary) -> PlanLimitError:
     )
 
 
-def _get_penalty(candidate: _Candidate, problem: Problem) -> float:
-    """Keep the code and the partitions while the sharings live and the fleet can serve them."""
-    a, b = problem.get_factors(candidate.transposed)
-    change_count = bool(a.cached and not candidate.a_cached) + bool(b.cached and not candidate.b_cached)
-    leaves_batch = problem.batch_code not in (None, candidate.workload.code)
+def _get_penalty(candidate: _Candidate, estimate: Estimate, problem: Problem, fleet: FleetSummary) -> float:
+    """Keep the code and the partitions while the sharings live, and the fleet stays as it is."""
+    (a, b), batch_code = problem.get_factors(candidate.transposed), problem.batch_code
+    change_count = sum(
+        not kept and any(batch_code in (None, partition.code) for partition in factor.cached)
+        for factor, kept in ((a, candidate.a_cached), (b, candidate.b_cached))
+    )
+    leaves_batch = batch_code not in (None, candidate.workload.code)
     penalty = _STREAM_TRANSPOSITION_PENALTY if problem.has_consumer else _TRANSPOSITION_PENALTY
-    return penalty**candidate.transposed * _CODE_CHANGE_PENALTY ** max(change_count, leaves_batch)
+    penalty = penalty**candidate.transposed * _PEER_PATH_PENALTY ** (candidate.workload.paths != DIRECT_PATHS)
+    if not (leaves_batch and problem.remaining_job_count):
+        return penalty * _CODE_CHANGE_PENALTY ** max(change_count, leaves_batch)
+    # At worst, the remaining jobs need all of the batch's shares again.
+    shard_rate = fleet.shard_bytes_per_second or 1 / S_PER_SHARE_BYTE
+    resend_s = problem.job_count * estimate.share_bytes / (fleet.shard_count * shard_rate)
+    return penalty * (_MIN_GAIN_FACTOR + resend_s / (problem.remaining_job_count * estimate.swinging_s))
 
 
 def _iterate_codes(transposed: bool, problem: Problem, fleet: FleetSummary) -> Iterator[Code]:

@@ -84,8 +84,10 @@ class PeerRoles:
         if not (slice_count := count_slices(dealer_count, mask_count, len(self._fleet.usable))):
             return None
         share_count = count_dealt_shares(geometry.coefficient_count, dealer_count, slice_count)
-        is_useful = share.paths.is_forced or share_count < recipient_count
-        return Dealing(dealers, slice_count, share_count) if is_useful else None
+        is_first = len(share.holders.held_or_pending) <= recipient_count
+        is_forced = share.paths.is_forced and (is_first or recipient_count > self._fleet.max_malicious_count)
+        max_count = tuning.MAX_FORCED_COST_FACTOR * len(self._fleet.usable) if is_forced else recipient_count
+        return Dealing(dealers, slice_count, share_count) if share_count < max_count else None
 
     def may_open_cell(self, job: Job, a: Share, b: Share) -> bool:
         """Return False while the cell of `a` and `b` should wait for the memory of open cells' collectors."""

@@ -1,6 +1,7 @@
 """Which shard encodes each segment of a share, and when it is told to."""
 
 import itertools
+import math
 import zlib
 from collections import defaultdict
 
@@ -50,11 +51,15 @@ class SegmentDispatcher:
         return share.segments
 
     def add_recipients(self, share: Share, workers: WorkerSet, is_first: bool) -> None:
-        """Shards differ in speed, so a long segment goes to whichever is free first, and then stays there."""
+        """Shards differ in speed, so a long segment goes to whichever is free first, and then stays there.
+
+        While one waits, so do the later shares of its size class, which would otherwise overtake it.
+        """
         segment_count = len(self.place_share(share))
         size_bytes = share.spec.packed_bytes * len(self._fleet.usable)
         is_long = segment_count > 1 and size_bytes > segment_count * self._get_backlog_bytes()
-        if is_first and is_long and not self._is_projected(share):
+        is_behind = is_first and any(other.size_class == share.size_class for other in self.waiting)
+        if is_first and (is_long or is_behind) and not self._is_projected(share):
             self.waiting[share] = 0
         self._orders[share] = workers | self._orders.get(share, NO_WORKERS)
 
@@ -121,10 +126,17 @@ class SegmentDispatcher:
     def _get_backlog_bytes(self) -> float:
         return tuning.SEGMENT_BACKLOG_S * self._fleet.shard_bytes_per_second
 
+    def _get_dealer_memory_bytes(self) -> int:
+        return get_dealer_memory_bytes(self._fleet.pace.memory_bytes, len(self._fleet.live_shards))
+
     def _count_segments(self, share: Share) -> int:
         shards, geometry = self._fleet.live_shards, share.geometry
         send_s = share.spec.packed_bytes * len(self._fleet.usable) / self._fleet.shard_bytes_per_second
         short_count = int(send_s / tuning.MAX_SEGMENT_S) + 1
+        if dealing := self._roles.choose_dealers(share, len(self._fleet.usable)):
+            # A shorter segment than one dealing would only make the subshares smaller.
+            dealer_bytes = share.spec.packed_bytes * dealing.share_count / len(dealing.dealers)
+            short_count = min(short_count, math.ceil(2 * dealer_bytes / self._get_dealer_memory_bytes()))
         if share.spec.side == "a":  # Other stripes keep the other shards busy.
             return min(short_count, len(shards), share.spec.tile_count)
         # Every cell waits for side b, so all shards send it. Each segment's plaintext must also fit.
@@ -143,14 +155,11 @@ class SegmentDispatcher:
             )
             if dealing := self._roles.choose_dealers(share, len(keys)):
                 dealer_keys, share_count = self._fleet.list_keys(dealing.dealers), dealing.share_count
-                memory_bytes = get_dealer_memory_bytes(
-                    self._fleet.pace.memory_bytes, len(self._fleet.live_shards)
-                )
                 command = replace(
                     command,
                     dealer_keys=dealer_keys,
                     slice_count=dealing.slice_count,
-                    dealer_memory_bytes=memory_bytes,
+                    dealer_memory_bytes=self._get_dealer_memory_bytes(),
                 )
                 share.holders.dealt |= workers
             size_bytes = int(share.spec.packed_bytes * share_count) // len(share.segments)

@@ -63,8 +63,8 @@ class ShareTracker:
         set_id, partition = (run.a_set_id, layout.a) if side == "a" else (run.b_set_id, layout.b)
         geometry = SharingGeometry(set_id, partition, index)
         if geometry.id not in self._shares:
-            spec = ShareSpec.from_geometry(geometry)
-            self._shares[geometry.id] = Share(geometry, spec, self._get_holders(geometry.id))
+            spec, holders = ShareSpec.from_geometry(geometry), self._get_holders(geometry.id)
+            self._shares[geometry.id] = Share(geometry, spec, holders, paths=job.spec.paths)
         return self._shares[geometry.id]
 
     def find_share(self, sharing_id: str) -> Share | None:
@@ -138,10 +138,11 @@ class ShareTracker:
     def order_share(self, share: Share, workers: WorkerSet, job: Job) -> None:
         """Have `share` sent to those of `workers` that neither hold nor await it."""
         if workers := workers - share.holders.held_or_pending:
+            share.size_class, share.paths = job.spec.size_class, job.spec.paths
             self.dispatcher.add_recipients(share, workers, is_first=share.run is None)
             share.holders.held_or_pending |= workers
             share.holders.recipients |= workers
-            share.run, share.size_class, share.paths = job.spec.run, job.spec.size_class, job.spec.paths
+            share.run = job.spec.run
             self.in_transit.add(share)
             for worker in self._fleet.iterate_workers(workers):
                 self.downlinks[worker].fetches[share] = job.spec.run.run_id

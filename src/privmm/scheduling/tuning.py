@@ -139,6 +139,8 @@ shares just before their tasks reach it."""
 REPORT_QUORUM_FACTOR = 2
 """A worker's peer roles stop once more than this many times the malicious workers have reported it."""
 ROLE_PAUSE_S = 60.0
+MAX_FORCED_COST_FACTOR = 4
+"""Of a direct copy for every worker. Few dealers allow few slices, and would each get the whole sharing."""
 
 # The placement of shares on slow links.
 

@@ -106,7 +106,7 @@ class SimulatedCluster:
         self.task_count, self.wave_counts = 0, Counter[SegmentSpec]()
         self.build_counts = Counter[tuple[str, int]]()
         """By sharing ID and tile index: how often a shard has built the coefficients."""
-        self.new_plan_count = self.event_count = 0
+        self.new_plan_count = self.event_count = self.peer_bytes = 0
         self.scheduler_cpu_s = 0.0
         """Real CPU time, in the scheduler's own code."""
         self.choices: dict[str, Choice] = {}
@@ -315,7 +315,9 @@ class SimulatedCluster:
         )
         responsive_count = len(fleet.usable - fleet.unresponsive)
         usable_count = min(len(keys), active.worker_limit or responsive_count)
-        batch_code = batch.code.get_code(responsive_count) if batch.code else None
+        batch_code = batch.code.code if batch.code else None
+        is_outgrown = batch.code is not None and batch.code.is_outgrown(responsive_count)
+        remaining_count = sum(other.batch is batch for other in self._jobs.values()) if is_outgrown else None
         summary = summarize_fleet(
             fleet.pace,
             usable_count,
@@ -338,6 +340,7 @@ class SimulatedCluster:
                 job.shape[1],
                 PRIME_COUNT,
                 batch_code=batch_code,
+                remaining_job_count=remaining_count,
                 previous=active.layout if active.finished_regions else None,
                 has_consumer=job.consumer_id is not None,
             ),

@@ -99,7 +99,7 @@ class SimulatedNetwork(RoleRouter):
         if not receiver.is_connected:
             return self._clock.send_message(self.handle_peer_loss, peer)
         if payload is not None and receiver is not self._worker:
-            self._cluster.totals.peer_bytes += payload.nbytes
+            self._cluster.peer_bytes += payload.nbytes
             sent_at = max(self._worker.upload_bytes(payload.nbytes), receiver.download_bytes(payload.nbytes))
         self._send_frame(peer.name, sent_at, receiver.network.receive_frame, self.peer, message, payload)
 

@@ -22,10 +22,13 @@ from privmm.coordinator.api.monitoring.batch_status import (
 )
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.reports import gather_worker_reports
+from privmm.coordinator.telemetry import count_peers, is_fleet_local
 from privmm.errors import InvalidInputError
+from privmm.machine import count_cores
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord, PartAdmissionRecord, ProductPageRecord
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.link_records import get_shard_rates
+from privmm.metadata.path_records import get_data_path
 from privmm.metadata.records import CoordinatorRecord, ExclusionRecord
 from privmm.metadata.transactions import Transaction, delete_records
 from privmm.planning.cost_model import FleetSummary
@@ -197,7 +200,12 @@ async def get_fleet_summary(call: Call) -> FleetSummary:
         len(context.catalog.get_all(ExclusionRecord)),
         sum(record.shard_count for record in context.catalog.get_all(CoordinatorRecord).values()),
         context.config.shard_memory_bytes,
-    )._replace(shard_rates=get_shard_rates(context.catalog))
+    )._replace(
+        shard_rates=get_shard_rates(context.catalog),
+        peer_count=count_peers(workers),
+        data_path=get_data_path(context.catalog),
+        shared_core_count=count_cores() if is_fleet_local(workers) else None,
+    )
 
 
 @routes.add("GET", "/v1/batches")

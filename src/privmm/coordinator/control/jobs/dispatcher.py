@@ -228,7 +228,8 @@ class Dispatcher:
                 job.max_planned_count = max(job.max_planned_count, plan.worker_count)
                 # A plan for the first workers that return from an outage would not be replaced again.
                 is_early = is_growing and count < _RETURNED_WORKER_FRACTION * job.max_planned_count
-                if count >= _REPLAN_GROWTH_FACTOR * plan.worker_count and not is_early:
+                has_grown = count >= _REPLAN_GROWTH_FACTOR * plan.worker_count
+                if (has_grown or self._planner.has_newer_code(job.record)) and not is_early:
                     job.worker_limit = count
                     self._table.requeue_job(job)
 

@@ -15,6 +15,7 @@ from privmm.coordinator.control.jobs.link_rates import BatchSize
 from privmm.coordinator.control.jobs.mask_keys import encrypt_mask_keys
 from privmm.coordinator.control.jobs.sharing_index import SharingIndex
 from privmm.coordinator.messages import FleetReport, get_holder_id
+from privmm.coordinator.telemetry import count_peers, is_fleet_local
 from privmm.errors import PrivmmError
 from privmm.machine import count_cores
 from privmm.metadata.access_records import get_policy
@@ -73,9 +74,8 @@ class JobPlanner:
         workers = sorted(workers if report.is_settled else (), key=lambda worker: worker.memory_bytes)
         self._usable_sizes = list({worker.point: worker.memory_bytes for worker in workers}.values())
         self._responsive_sizes = list({w.point: w.memory_bytes for w in workers if w.is_responsive}.values())
-        self._peer_count = len({worker.point for worker in workers if worker.peer_roles == "active"})
-        is_local = 2 * sum(worker.is_local for worker in workers) > len(workers)
-        self._shared_core_count = self._core_count if is_local else None
+        self._peer_count = count_peers(workers)
+        self._shared_core_count = self._core_count if is_fleet_local(workers) else None
         if len(self._usable_sizes) != self.usable_count:
             self._resized_at = time.monotonic()
         self.usable_count, self.responsive_count = len(self._usable_sizes), len(self._responsive_sizes)
@@ -144,6 +144,13 @@ class JobPlanner:
         return self.responsive_count >= min_count and not self._has_plan_for_responsive_workers(
             problem, min_count
         )
+
+    def has_newer_code(self, job: JobRecord) -> bool:
+        """Whether the job's batch has changed its code for a larger fleet than that of the job's plan."""
+        plan, batch_code = job.plan, self._batch_codes.get(self._get_batch_key(job))
+        if not (plan and batch_code):
+            return False
+        return batch_code.code != plan.layout.code and batch_code.worker_count > plan.worker_count
 
     def is_plan_usable(self, job: JobRecord) -> bool:
         """Whether the job has a plan that has not stalled, and whose sharings live."""
@@ -255,13 +262,18 @@ class JobPlanner:
         (left, right), policy = self._get_inputs(job), get_policy(self._catalog)
         has_results = has_reported_block or bool(job_records.list_results(self._catalog, job))
         batch_code = self._batch_codes.get(self._get_batch_key(job))
+        is_outgrown = batch_code is not None and batch_code.is_outgrown(self.responsive_count)
+        # Rounded down to a power of two, so that successive jobs are one problem.
+        queued_count = self._sharings.use_counts[left.id] * self._sharings.use_counts[right.id]
+        remaining_count = 1 << max(0, queued_count.bit_length() - 1)
         return planner.Problem(
             left=build_factor(left, True, job.a_use_count),
             right=build_factor(right, False, job.b_use_count),
             inner=job.shape[1],
             prime_count=self._count_primes(job),
             stores_masks=policy.entropy_device is not None,
-            batch_code=batch_code.get_code(self.responsive_count) if batch_code else None,
+            batch_code=batch_code.code if batch_code else None,
+            remaining_job_count=remaining_count if is_outgrown else None,
             previous=job.plan.layout if job.plan and has_results else None,
             has_consumer=job.consumer_id is not None,
         )

@@ -1,0 +1,55 @@
+"""The planner's choice of data paths, and of another code for a fleet that has grown."""
+
+import pytest
+
+from privmm.planning.cost_model import FleetSummary, LinkRates
+from privmm.planning.paths import DIRECT_PATHS, Paths
+from privmm.planning.planner import Factor, Problem, plan_product
+
+BATCH = Problem(Factor(20_000, 2, 10, 4), Factor(2000, 2, 10, 5), 1000, 4, has_consumer=True)
+PRODUCT_BYTES = 6 * 20_000 * 2000
+THIN_UPLINK = FleetSummary(
+    100, 0, 1e11, 4e8, 1 << 30, 6, 2 << 30, shard_rates=LinkRates(2e7, 2e7, 4e7), peer_count=100
+)
+
+
+def test_behind_a_thin_uplink_both_peer_paths_are_chosen_and_move_under_twice_the_product():
+    choice = plan_product(BATCH, THIN_UPLINK)
+    assert choice.workload.paths == Paths(is_dealt=True, is_collected=True)
+    assert choice.estimate.share_bytes + choice.estimate.piece_bytes < 2 * PRODUCT_BYTES
+    assert "limited by the coordinators" in choice.reason
+
+
+@pytest.mark.parametrize(
+    ("problem", "changes"),
+    [
+        (BATCH, {"data_path": "direct"}),
+        (BATCH, {"peer_count": 0}),
+        (BATCH._replace(stores_masks=True), {}),
+        (BATCH, {"macs_per_second": 1e8}),
+        (BATCH, {"link_bytes_per_second": 1e6, "shard_rates": None}),
+        (BATCH, {"shared_core_count": 2, "shard_rates": LinkRates(1e8, 1e8, 1e8)}),
+        (Problem(Factor(100, 2, 10, 1), Factor(100, 2, 10, 1), 100, 4), {}),
+    ],
+    ids=["policy", "no ports", "entropy device", "slow CPUs", "slow links", "one small machine", "tiny job"],
+)
+def test_the_direct_path_stays_where_peers_are_unavailable_or_gain_nothing(problem, changes):
+    assert plan_product(problem, THIN_UPLINK._replace(**changes)).workload.paths == DIRECT_PATHS
+
+
+def test_the_policy_peers_applies_to_a_tiny_job_but_collects_nothing_with_an_entropy_device():
+    problem = Problem(Factor(10, 2, 10, 1), Factor(10, 2, 10, 1), 10, 4)
+    fleet = THIN_UPLINK._replace(data_path="peers")
+    assert plan_product(problem, fleet).workload.paths == Paths(True, True, True)
+    assert not plan_product(problem._replace(stores_masks=True), fleet).workload.paths.is_collected
+
+
+@pytest.mark.parametrize(("remaining_job_count", "is_changed"), [(None, False), (1, False), (256, True)])
+def test_a_batch_changes_its_code_for_a_larger_fleet_if_the_remaining_jobs_repay_the_new_shares(
+    remaining_job_count, is_changed
+):
+    problem = Problem(Factor(200_000, 2, 30, 40), Factor(4000, 2, 30, 10), 20_000, 4)
+    small = FleetSummary(200, 0, 1e10, 1e9, 5 << 29, 24, 3 << 30)
+    code = plan_product(problem, small).layout.code
+    problem = problem._replace(batch_code=code, remaining_job_count=remaining_job_count)
+    assert (plan_product(problem, small._replace(usable_count=280)).layout.code != code) == is_changed
