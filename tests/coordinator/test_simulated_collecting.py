@@ -1,5 +1,6 @@
 """Collecting under faults, with the production state machines of shards and workers in the simulator."""
 
+import math
 from unittest.mock import Mock
 
 import pytest
@@ -9,6 +10,7 @@ from benchmarks.hostile_fleet.scenarios import force_splits
 from privmm.coordinator.shard import collection, collection_table
 from privmm.coordinator.shard.collection import Phase
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
+from privmm.planning.cost_model import LinkRates
 from privmm.protocol import collecting_messages as messages
 from privmm.protocol.messages import Offer
 from privmm.scheduling.peer_roles import PeerRoles
@@ -182,18 +184,40 @@ def test_a_collector_without_memory_is_replaced_and_keeps_its_role():
     assert finish_job(cluster) < 1.01 and not list_rested_keys(cluster)
 
 
-def test_a_collector_cannot_trickle_its_result():
-    cluster, delays_s = start_job(), []
-    cell = wait_for_cell(cluster, lambda cell: cell.phase is Phase.RECEIVING)
-    collector = cell.collectors[0]
-    collector.expected_sizes.extend([1] * 100)
-    frame = messages.Result(collector.collection_id, 1), create_payload(1)
-    while collector in cell.collectors:
-        delays_s.append(3.0)
-        cluster.run_for(3.0)
-        cell._table.receive_message(collector.session, *frame)
-    assert sum(delays_s) < 15
+def test_a_tenth_of_false_accusers_rests_no_collector_when_an_honest_worker_is_away():
+    profiles = [PROFILE] * LIAR_COUNT + [PROFILE._replace(macs_per_second=3e8)] * (WORKER_COUNT - LIAR_COUNT)
+    cluster = SimulatedCluster(Settings(3, 2, 128 << 20, data_path="peers"), profiles)
+    liar_keys = {key for key, worker in cluster.workers.items() if worker.profile == PROFILE}
+    intercept_reports(cluster, liar_keys, accuse_collectors)
+    cluster.submit_jobs([SimulatedJob("a", "b", SHAPE)])
+    cluster.remove_worker(max(cluster.workers.keys() - liar_keys))
     finish_job(cluster)
+    assert list_rested_keys(cluster) <= liar_keys
+
+
+@pytest.mark.parametrize("fraction", [1 / 8, 7 / 8])
+def test_a_collector_cannot_trickle_its_result(fraction):
+    """It sends each payload after `fraction` of the time that remains, and is the shard's last sender."""
+    cluster = start_job()
+    cell = wait_for_cell(cluster, lambda cell: cell.phase is Phase.RECEIVING)
+    collector, started_at = cell.collectors[0], cluster.clock.now
+    collector.expected_sizes.extend([1] * 218)  # As in an audit at full size.
+    frame = messages.Result(collector.collection_id, 1), create_payload(1)
+    cluster.run_for(0.5)
+    while collector in cell.collectors and collector.expected_sizes and cluster.clock.now < started_at + 300:
+        cluster.run_for(fraction * (collector.deadline - cell._table.get_time()))
+        cell._table.receive_message(collector.session, *frame)
+    assert cluster.clock.now < started_at + 15
+
+
+def test_no_collector_is_late_when_the_link_becomes_slow_for_all():
+    rates = (LinkRates(1e9, 1e9, math.inf),)
+    cluster = SimulatedCluster(Settings(3, 1, 2 << 30, rates, "peers"), [PROFILE] * WORKER_COUNT)
+    cluster.submit_jobs([SimulatedJob("a", "b", (120_000, 20, 2000))])
+    wait_for_cell(cluster, lambda cell: cell.phase is Phase.CHECKING)
+    cluster.links[0].rates = LinkRates(1e7, 1e9, math.inf)
+    assert cluster.clock.run_until(lambda: cluster.finish_times, 600)
+    assert not list_rested_keys(cluster)
 
 
 def test_the_clock_of_the_timeouts_skips_a_pause_of_the_shard_and_never_goes_back():

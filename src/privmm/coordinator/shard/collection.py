@@ -28,6 +28,10 @@ from privmm.scheduling import events
 if TYPE_CHECKING:
     from privmm.coordinator.shard.collection_table import CollectingSession, CollectionTable
 
+_MIN_ANSWER_TIMEOUT_S, _ANSWER_TIMEOUT_FACTOR = 4.0, 8
+QUEUED_BYTES = 1 << 20
+"""A worker's message to the shard may wait behind a Result of another cell."""
+
 
 class Phase(enum.Enum):
     GATHERING = enum.auto()
@@ -66,8 +70,14 @@ class CollectorRecord:
     part_hashes: dict[str, bytes] = field(default_factory=dict)
     expected_sizes: deque[int] = field(default_factory=deque)
     """Of the payloads that the current request still needs."""
-    answered_at: float = 0.0
+    received_bytes: int = 0
+    s_per_byte: float = 0.0
+    """Both of the current request."""
     results: list[Any] = field(default_factory=list)
+
+
+def _get_answer_timeout_s(size_bytes: int, s_per_byte: float) -> float:
+    return _MIN_ANSWER_TIMEOUT_S + _ANSWER_TIMEOUT_FACTOR * size_bytes * s_per_byte
 
 
 class CollectedCell:
@@ -96,7 +106,7 @@ class CollectedCell:
         self._authors: dict[str, AuthorRecord] = {}
         self._pending: dict[str, AuthorRecord] = {}
         """By name, as `_authors`: those whose parts some collector lacks."""
-        self._request_id = 0
+        self._request_id, self._requested_at = 0, 0.0
         self.used_authors: dict[int, AuthorRecord] = {}
         """By point: those of the current results."""
         self._audit_queue, self._audited_index = deque[AuthorRecord](), 0
@@ -121,7 +131,7 @@ class CollectedCell:
         pending, self._authors, self._pending = self._pending, {}, {}
         self.phase = Phase.GATHERING
         found = list(filter(None, map(self._table.find_collector, self._candidate_keys)))
-        deadline = self._table.get_time() + self._table.get_answer_timeout_s()
+        deadline = self._table.get_time() + _get_answer_timeout_s(QUEUED_BYTES, self._table.result_s_per_byte)
         for prime_index in range(self.code.prime_count if found else 0):
             session, peer_index = found[prime_index % len(found)]
             self.collectors.append(collector := CollectorRecord(session, peer_index, deadline))
@@ -209,7 +219,7 @@ class CollectedCell:
     def record_push_failure(self, session: "CollectingSession", collector: CollectorRecord) -> None:
         author = self._pending.get(session.identity.name)
         if author and author.session is session and author.name not in collector.part_hashes:
-            self._table.record_push(collector, author.name, False)
+            self._table.record_push(collector, author, False)
             self._grant_piece(author)
 
     def remove_author(self, name: str) -> None:
@@ -250,9 +260,7 @@ class CollectedCell:
 
     def _record_pushes(self, author: AuthorRecord) -> None:
         for collector, part_hash in zip(self.collectors, author.part_hashes, strict=False):
-            self._table.record_push(
-                collector, author.name, collector.part_hashes.get(author.name) == part_hash
-            )
+            self._table.record_push(collector, author, collector.part_hashes.get(author.name) == part_hash)
 
     def _accept_parts(self, author: AuthorRecord) -> None:
         self.pieces.accept_piece(ReceivedPiece(author.session.key, author.session.identity, None))
@@ -299,25 +307,30 @@ class CollectedCell:
         exponents = self.code.get_product_exponents()
         ranges = split_residues(self.residue_count, messages.get_result_range_length(self.block_count))
         for collector in self.collectors:
-            self._expect_payloads(collector, [self.block_count * get_packed_size(n) for _, n in ranges])
+            collector.expected_sizes.extend(self.block_count * get_packed_size(n) for _, n in ranges)
             request = messages.Interpolate(
                 collector.collection_id, self._request_id, names, points, exponents
             )
             collector.session.send_message(request)
+        self._set_deadlines()
 
     def is_payload_expected(self, collector: CollectorRecord, request_id: int, size_bytes: int) -> bool:
         sizes = collector.expected_sizes
         return request_id == self._request_id and bool(sizes) and size_bytes == sizes[0]
 
     def receive_payload(self, collector: CollectorRecord, payload: Any) -> None:
-        self.received_bytes += collector.expected_sizes.popleft()
-        self._table.extend_deadline(collector)
+        size_bytes = collector.expected_sizes.popleft()
+        self.received_bytes += size_bytes
+        collector.received_bytes += size_bytes
+        collector.s_per_byte = (self._table.get_time() - self._requested_at) / collector.received_bytes
+        self._set_deadlines()
         if self.phase is Phase.AUDITING:
             self._audit_part(collector, payload)
             return
         collector.results.append(payload)
         if not any(collector.expected_sizes for collector in self.collectors):
             self.phase = Phase.CHECKING
+            self._table.result_s_per_byte = min(item.s_per_byte for item in self.collectors)
             self._actions.start_check(self)
 
     def finish_check(self, wrong_result: WrongResult | None) -> None:
@@ -332,19 +345,28 @@ class CollectedCell:
             self._fetch_parts([self.used_authors[point]] if point else list(self.used_authors.values()))
 
     def _start_request(self, phase: Phase) -> None:
-        self.phase, self._request_id = phase, self._request_id + 1
+        self.phase, self._request_id, self._requested_at = phase, self._request_id + 1, self._table.get_time()
         for collector in self.collectors:
-            collector.expected_sizes, collector.results, collector.deadline = deque(), [], math.inf
+            collector.expected_sizes, collector.results = deque(), []
+            collector.received_bytes, collector.deadline = 0, math.inf
 
-    def _expect_payloads(self, collector: CollectorRecord, sizes: list[int]) -> None:
-        collector.expected_sizes, collector.answered_at = deque(sizes), self._table.get_time()
-        collector.deadline = collector.answered_at + self._table.get_answer_timeout_s()
+    def _set_deadlines(self) -> None:
+        """The cell's other collectors share the shard's link, so the fastest of them sets each one's pace."""
+        started = [item for item in self.collectors if item.received_bytes]
+        for collector in self.collectors:
+            paces = (item.s_per_byte for item in started if item.session is not collector.session)
+            collector.deadline = math.inf
+            if collector.expected_sizes:
+                size_bytes = collector.received_bytes + collector.expected_sizes[0]
+                s_per_byte = min(paces, default=self._table.result_s_per_byte)
+                collector.deadline = self._requested_at + _get_answer_timeout_s(size_bytes, s_per_byte)
 
     def _fetch_parts(self, authors: list[AuthorRecord]) -> None:
         self._start_request(Phase.AUDITING)
         self._audit_queue, self._passed_count, self._has_found_liar = deque(authors), 0, False
         collector, names = self.collectors[self._audited_index], [author.name for author in authors]
-        self._expect_payloads(collector, [self.part_bytes] * len(names))
+        collector.expected_sizes.extend([self.part_bytes] * len(names))
+        self._set_deadlines()
         collector.session.send_message(messages.FetchParts(collector.collection_id, self._request_id, names))
 
     def _audit_part(self, collector: CollectorRecord, payload: Any) -> None:

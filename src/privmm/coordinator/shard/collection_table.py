@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from typing import Any, Protocol
 
@@ -11,7 +11,13 @@ import msgspec
 from privmm.coding.decoding import WrongResult
 from privmm.coding.geometry import SharingGeometry
 from privmm.coordinator.shard.cell import CellPieces
-from privmm.coordinator.shard.collection import AuthorRecord, CollectedCell, CollectorRecord, Phase
+from privmm.coordinator.shard.collection import (
+    QUEUED_BYTES,
+    AuthorRecord,
+    CollectedCell,
+    CollectorRecord,
+    Phase,
+)
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.privacy_gate import CertifiedSession, PrivacyGate
 from privmm.protocol import collecting_messages as messages
@@ -19,15 +25,13 @@ from privmm.protocol.commands import Message, OpenCell
 from privmm.protocol.messages import Offer
 from privmm.protocol.specs import Run
 from privmm.scheduling import events
-from privmm.scheduling.tuning import MALICIOUS_FRACTION
+from privmm.scheduling.tuning import MALICIOUS_FRACTION, REPORT_QUORUM_FACTOR
 
 _WINDOW_CELL_COUNT, _WINDOW_BYTES = 2, 64 << 20
 """Results that are requested and unchecked stop at the later of these. A liar spoils no others."""
 _CHECK_INTERVAL_S = 0.25
-_SAMPLE_COUNT = 64
 _MIN_PUSH_TIMEOUT_S, _PUSH_TIMEOUT_FACTOR = 0.5, 4
-_MIN_ANSWER_TIMEOUT_S, _ANSWER_TIMEOUT_FACTOR = 4.0, 8
-_INITIAL_LATENCY_S = 0.5
+_INITIAL_PUSH_LATENCY_S, _INITIAL_RESULT_S_PER_BYTE = 0.25, 5e-7
 
 
 class CollectingSession(CertifiedSession, Protocol):
@@ -73,16 +77,6 @@ class DirectReceiver(Protocol):
     def note_backlog(self, cell_id: int) -> None: ...
 
 
-class _Latencies:
-    """The median of the latest samples, which no tenth of the workers can set."""
-
-    def __init__(self) -> None:
-        self.samples_s = deque([_INITIAL_LATENCY_S], _SAMPLE_COUNT)
-
-    def get_median_s(self) -> float:
-        return statistics.median_high(self.samples_s)
-
-
 class CollectionTable:
     def __init__(
         self,
@@ -96,9 +90,12 @@ class CollectionTable:
         self.cells: dict[int, CollectedCell] = {}
         self.cells_by_collection: dict[int, tuple[CollectedCell, int]] = {}
         """With the collection's prime index."""
-        self._pushes = defaultdict[str, tuple[set[str], set[str]]](lambda: (set(), set()))
-        """By collector key: the authors whose last push to it has failed, and has arrived."""
-        self._push_latencies, self._payload_intervals = _Latencies(), _Latencies()
+        self._failed_pushes = defaultdict[str, set[str]](set)
+        """By collector key: the keys of the authors whose last push to it has failed."""
+        self._push_latencies_s: dict[str, float] = {}
+        """The latest of each connected author, by name, so that no tenth of them can set the median."""
+        self.result_s_per_byte = _INITIAL_RESULT_S_PER_BYTE
+        """Of the fastest collector of the last cell whose results have arrived."""
         self._has_timer, self._check_at, self._paused_s = False, 0.0, 0.0
 
     def open_cell(
@@ -124,6 +121,7 @@ class CollectionTable:
 
     def remove_worker(self, worker_key: str, name: str) -> None:
         self.forget_pushes(worker_key)
+        self._push_latencies_s.pop(name, None)
         for cell in self.cells.values():
             cell.remove_author(name)
         if self.cells:  # It may be a collector, and an audit may be the caller.
@@ -181,37 +179,28 @@ class CollectionTable:
         entry = self.directory.get_entry(session) if session else None
         return (session, entry.peer_index) if session and entry and entry.address else None
 
-    def record_push(self, collector: CollectorRecord, author_name: str, has_arrived: bool) -> None:
-        names = self._pushes[collector.session.key]
-        names[has_arrived].add(author_name)
-        names[not has_arrived].discard(author_name)
+    def record_push(self, collector: CollectorRecord, author: AuthorRecord, has_arrived: bool) -> None:
+        keys = self._failed_pushes[collector.session.key]
+        (keys.discard if has_arrived else keys.add)(author.session.key)
 
     def forget_pushes(self, collector_key: str) -> None:
-        self._pushes.pop(collector_key, None)
+        self._failed_pushes.pop(collector_key, None)
 
     def is_collector_unreachable(self, collector: CollectorRecord) -> bool:
-        """Whether a fifth of the pushes to it fail, and those of more authors than can be malicious."""
-        failed, arrived = self._pushes.get(collector.session.key, ((), ()))
-        return 4 * len(failed) > len(arrived) and len(failed) > MALICIOUS_FRACTION * len(self._sessions)
+        """Whether the pushes of more connected authors have failed than the malicious ones could feign."""
+        keys = self._failed_pushes[collector.session.key]
+        keys -= {key for key in keys if key not in self._sessions}
+        return len(keys) > REPORT_QUORUM_FACTOR * math.ceil(MALICIOUS_FRACTION * len(self._sessions))
 
     def record_delivery(self, author: AuthorRecord) -> None:
-        self._push_latencies.samples_s.append(self.get_time() - author.forwarded_at)
+        self._push_latencies_s[author.name] = self.get_time() - author.forwarded_at
 
     def get_push_timeout_s(self, cell: CollectedCell) -> float:
         """All authors may push at once, so the collector's link carries R parts before the last arrives."""
         transfer_s = cell.code.recovery_threshold * cell.part_bytes / cell.command.link_bytes_per_second
-        return _MIN_PUSH_TIMEOUT_S + _PUSH_TIMEOUT_FACTOR * (transfer_s + self._push_latencies.get_median_s())
-
-    def get_answer_timeout_s(self) -> float:
-        return _MIN_ANSWER_TIMEOUT_S + _ANSWER_TIMEOUT_FACTOR * self._payload_intervals.get_median_s()
-
-    def extend_deadline(self, collector: CollectorRecord) -> None:
-        """Each payload earns a multiple of the usual interval, so a collector cannot trickle its result."""
-        now = self.get_time()
-        self._payload_intervals.samples_s.append(now - collector.answered_at)
-        earned_s = _ANSWER_TIMEOUT_FACTOR * self._payload_intervals.get_median_s()
-        deadline = min(collector.deadline + earned_s, now + _MIN_ANSWER_TIMEOUT_S + earned_s)
-        collector.answered_at, collector.deadline = now, deadline if collector.expected_sizes else math.inf
+        latency_s = statistics.median_low(self._push_latencies_s.values() or [_INITIAL_PUSH_LATENCY_S])
+        queueing_s = QUEUED_BYTES * self.result_s_per_byte
+        return _MIN_PUSH_TIMEOUT_S + _PUSH_TIMEOUT_FACTOR * (transfer_s + latency_s + queueing_s)
 
     def _request_results(self) -> None:
         cells = self.cells.values()
