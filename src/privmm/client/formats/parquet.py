@@ -27,8 +27,8 @@ _LOCAL_BUFFER_BYTES = 1 << 14
 _REMOTE_BAND_BYTES = 32 << 20
 """Arrow holds the bytes that it fetches for one call, and a much smaller request is mostly latency."""
 _BAND_WIDTH = 128
-_MIN_BAND_WIDTH = 32
-_BAND_ENTRY_COUNT = 1 << 22
+_MIN_BAND_WIDTH = 16
+_BAND_ENTRY_COUNT = 1 << 20
 """Arrow holds a page and the dictionary of each column that it reads, so a tall band is narrower."""
 _BAND_BATCH_ROW_COUNT = 6000
 """The transposition of a power of two takes five times as long, because its columns share cache sets."""

@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 
 from privmm.errors import PrivmmError
 
-_MAX_SLAB_BYTES = 32 << 20
-"""Small arrays are copied to slabs, whose huge pages take a fifth of the time to allocate."""
+_MAX_SLAB_BYTES = 48 << 20
+"""Small arrays are copied to slabs, whose huge pages take a fifth of the time to allocate.
+Above 32 MiB, glibc returns a freed one to the system."""
 _UNCOUNTED_BYTES = 1 << 20
 """Of each spool, so that thousands of small inputs do not take a file each."""
 

@@ -53,7 +53,9 @@ def compute_offsets(profiles: Sequence[CohortProfile], weights: Floats, is_exact
     if not profiles:
         return []
     centres, magnitudes = np.array([profile.centres for profile in profiles]), np.abs(weights)
-    values, term_sums = centres @ weights, np.abs(centres) @ magnitudes
+    # Unlike `@`, einsum wakes no BLAS threads, which would spin between the bands of a model.
+    values = np.einsum("ij,jk->ik", centres, weights)
+    term_sums = np.einsum("ij,jk->ik", np.abs(centres), magnitudes)
     errors = (len(weights) + 2) * EPSILON * term_sums
     for row, column in np.argwhere(errors > RELATIVE_LIMIT**2 * np.abs(values)):  # The terms cancel.
         terms = zip(centres[row].tolist(), weights[:, column].tolist(), strict=True)

@@ -15,8 +15,8 @@ from privmm.client.scoring.factors import Factor, iterate_blocks
 from privmm.client.scoring.options import ScoringOptions
 from privmm.errors import InvalidInputError
 
-_SPOOL_MEMORY_FRACTION = 0.3
-"""Half of client_memory is for products, and the rest for the interpreter and blocks in transit."""
+_TRANSIT_BYTES = 640 << 20
+"""The interpreter, and the blocks of two uploads. They count toward the inputs' half of client_memory."""
 
 
 class UsedColumns:
@@ -92,7 +92,7 @@ def apply_read_settings(
     client_memory: int | None = None,
 ) -> None:
     """Call it before any read. With missing_weights, a column that no model lists is then read as 0."""
-    budget = MemoryBudget(int(_SPOOL_MEMORY_FRACTION * client_memory)) if client_memory else None
+    budget = MemoryBudget(client_memory // 2 - _TRANSIT_BYTES) if client_memory else None
     for factor in (*features, *weights):
         factor.has_as_float, factor.memory_budget = scoring.as_float, budget
     # The copies prevent reference cycles, which would keep the inputs in memory after the call.
