@@ -17,7 +17,7 @@ from privmm import InvalidInputError
 from privmm.config import save_config
 from privmm.coordinator.api import matrices, npy_streams
 from privmm.coordinator.api.application import ROUTES
-from privmm.metadata.records import JobRecord, MatrixRecord, RequestRecord, UploadRecord
+from privmm.metadata.records import InventoryRecord, JobRecord, MatrixRecord, RequestRecord, UploadRecord
 from privmm.protocol import api
 from tests.api.harness import wait_until
 
@@ -193,8 +193,10 @@ def test_commit_does_not_trust_value_bits_or_item_sizes(harness, value_bits, chu
 @pytest.mark.parametrize("lost_count", [1, 2])
 @pytest.mark.usefixtures("disable_hedging")
 def test_commit_confirms_the_copies_that_its_receipts_name(replicated_harness, lost_count):
-    harness, matrix_id = replicated_harness, create_upload(replicated_harness)
-    request = upload_chunks(harness, matrix_id)
+    harness = replicated_harness
+    # A coordinator's first inventory also repairs open uploads, and may choose another holder.
+    wait_until(lambda: len(harness.get_records(InventoryRecord)) == len(harness.nodes))
+    request = upload_chunks(harness, matrix_id := create_upload(harness))
     chunk_id = request["chunks"][0][0]
     for path in list(harness.directory.glob(f"*/chunks/{chunk_id}"))[:lost_count]:
         path.unlink()

@@ -125,11 +125,11 @@ def test_matrices_are_shared_again_for_smaller_workers():
 
 
 def test_job_that_fits_no_worker_says_so_and_blocks_no_other():
-    with start_cluster(3, 1, worker_memory_bytes=1 << 19) as cluster:
+    with start_cluster(3, 1, worker_memory_bytes=1 << 14) as cluster:
         client = cluster.connect()
         unfit_job = submit_inputs(client, *(np.ones(shape, np.int64) for shape in ((1, 2**18), (2**18, 1))))
-        run_job(client, 0, (100, 1000, 100))
-        with pytest.raises(privmm.JobFailedError, match=f"workers that report {1 << 19} bytes of memory"):
+        run_job(client, 0, (10, 20, 10))
+        with pytest.raises(privmm.JobFailedError, match=f"workers that report {1 << 14} bytes of memory"):
             unfit_job.result(TIMEOUT_S)
 
 

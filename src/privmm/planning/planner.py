@@ -57,7 +57,8 @@ _MAX_CACHED_OVERSIZE_FACTOR = 2
 _INTERLEAVED_CACHE_FRACTION = 0.5
 """Of a worker's cache: the shares of the jobs that advance together."""
 _PART_FACTORS = (1, 4, 16, 64, 256)
-"""More inner parts make a block wider for the same memory of a worker, since its sum stays on the shard."""
+"""More inner parts make a block wider for the same memory of a worker, since its sum stays on the shard.
+The last also bounds the parts: each is a sharing, whose key is in one record."""
 _MAX_BLOCK_WIDTH = 4096
 _SLOW_LINK_GROUP_FACTOR = 3
 """On slow links, side b is also tried in this many times as many groups. A slow worker then starts sooner,
@@ -357,7 +358,9 @@ def _iterate_candidates(
     part_inner = divide_up(problem.inner, part_count)
     block_inner = divide_up(part_inner, inner)
     share_row_bytes = 2 * code.prime_count * block_inner
-    if 2 * share_row_bytes > fleet.worker_memory_bytes or (part_factor > 1 and block_inner < TILE_ALIGNMENT):
+    if 2 * share_row_bytes > fleet.worker_memory_bytes:
+        return
+    if part_factor > 1 and (part_count > _PART_FACTORS[-1] or block_inner < TILE_ALIGNMENT):
         return
     max_tile_width = 2 * _MAX_TILE_SIZE // min(block_inner, TILE_ALIGNMENT)
 
