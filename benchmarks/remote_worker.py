@@ -51,7 +51,8 @@ def run_worker(arguments, index, directory):
     config = replace(
         load_config(directory / "worker.toml", WorkerConfig),
         cache_directory=arguments.cache_directory / directory.name,
-        thread_count=1,
+        thread_count=arguments.threads,
+        peer_port=arguments.peer_port and arguments.peer_port + index - arguments.first_index,
         memory_bytes=arguments.memory,
         disk_bytes=arguments.disk,
     )
@@ -66,6 +67,8 @@ def main():
     add("--cache-directory", type=Path, required=True)
     add("--memory", type=SIZE, help="of each worker; needed if they share a machine")
     add("--disk", type=SIZE)
+    add("--threads", type=int, default=1)
+    add("--peer-port", type=int, help="of the first worker; the others take the next ones")
     add("--workers", type=int, default=300)
     add("--liars", type=int, default=30)
     add("--slowed", type=int, default=150)
