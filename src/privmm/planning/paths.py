@@ -16,7 +16,7 @@ class Paths(NamedTuple):
     """Whether a share is dealt to any group of recipients for which that sends fewer bytes."""
     is_collected: bool = False
     is_forced: bool = False
-    """Whether it is also dealt to its first group, and to any group of over a tenth of the fleet."""
+    """Whether it is also dealt to its first group, and to any group of a tenth of the fleet."""
 
 
 DIRECT_PATHS = Paths()

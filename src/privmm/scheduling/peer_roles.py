@@ -85,7 +85,7 @@ class PeerRoles:
             return None
         share_count = count_dealt_shares(geometry.coefficient_count, dealer_count, slice_count)
         is_first = len(share.holders.held_or_pending) <= recipient_count
-        is_forced = share.paths.is_forced and (is_first or recipient_count > self._fleet.max_malicious_count)
+        is_forced = share.paths.is_forced and (is_first or recipient_count >= self._fleet.max_malicious_count)
         max_count = tuning.MAX_FORCED_COST_FACTOR * len(self._fleet.usable) if is_forced else recipient_count
         return Dealing(dealers, slice_count, share_count) if share_count < max_count else None
 

@@ -23,7 +23,7 @@ from privmm.metadata.records import CoordinatorRecord
 from privmm.planning.cost_model import LinkRates
 
 _PROBE_FRACTION = 0.04
-"""Of a batch's time."""
+"""Of the time that a batch's bytes take. A long batch gets the longest probe."""
 _MIN_PROBE_S, _MAX_PROBE_S = 0.15, 3.0
 _MIN_PROBE_GROWTH_FACTOR = 2
 """A probe is repeated only by one that is this many times as long."""
@@ -46,8 +46,10 @@ class BatchSize(NamedTuple):
     bytes_per_shard: float = 0.0
 
     def get_probe_duration(self, rates: LinkRates | None) -> float:
+        if _PROBE_FRACTION * self.duration_s >= _MAX_PROBE_S:
+            return _MAX_PROBE_S
         link_s = self.bytes_per_shard / min(rates) if rates else 0.0
-        return min(_MAX_PROBE_S, _PROBE_FRACTION * max(self.duration_s, link_s))
+        return min(_MAX_PROBE_S, _PROBE_FRACTION * link_s)
 
 
 class LinkRateKeeper:
