@@ -8,8 +8,10 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from privmm.coding.dealing import compute_mac
 from privmm.coding.parameters import Code, Partition
 from privmm.coordinator.shard import distributor
+from privmm.coordinator.shard.transfer import DealTile
 from privmm.field.packing import unpack_residues
 from privmm.field.primes import PRIMES
 from privmm.protocol import dealing_messages as messages
@@ -203,3 +205,18 @@ def test_the_rank_test_finds_one_more_colluder():
 
 def test_the_rank_test_finds_a_reused_z(monkeypatch):
     assert count_leaked_dimensions(lambda values: record_view(values, MASK_COUNT, monkeypatch)) > 0
+
+
+def test_equal_tiles_of_one_dealing_have_different_macs():
+    """Two messages under one key and nonce would reveal GMAC's hash key."""
+    tile = np.zeros(3, np.uint8)
+    assert compute_mac(bytes(32), 0, tile) != compute_mac(bytes(32), 1, tile)
+
+
+def test_a_sharing_that_expires_during_a_tile_sends_no_dealers_tile_and_no_mac():
+    mesh = Mesh(6, TINY_PARTITION)
+    mesh.order_share(slice_count=4)
+    mesh.run_until(lambda: any(isinstance(item.phase, DealTile) for item in mesh.state.transfers.values()))
+    mesh.operand.gate.retire()
+    mesh.run_until_idle()
+    assert not any(w.list_received(messages.DealerTile | messages.DealingSealed) for w in mesh.workers)

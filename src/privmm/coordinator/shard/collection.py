@@ -319,10 +319,12 @@ class CollectedCell:
         return request_id == self._request_id and bool(sizes) and size_bytes == sizes[0]
 
     def receive_payload(self, collector: CollectorRecord, payload: Any) -> None:
-        size_bytes = collector.expected_sizes.popleft()
-        self.received_bytes += size_bytes
-        collector.received_bytes += size_bytes
-        collector.s_per_byte = (self._table.get_time() - self._requested_at) / collector.received_bytes
+        self.received_bytes += collector.expected_sizes[0]
+        collector.received_bytes += collector.expected_sizes[0]
+        for item in self.collectors:  # One that has stalled must not keep the pace of its start.
+            if item.received_bytes and item.expected_sizes:
+                item.s_per_byte = (self._table.get_time() - self._requested_at) / item.received_bytes
+        collector.expected_sizes.popleft()
         self._set_deadlines()
         if self.phase is Phase.AUDITING:
             self._audit_part(collector, payload)

@@ -1,0 +1,193 @@
+"""The rules that keep an honest author or collector from being blamed, on one bare collected cell."""
+
+import hashlib
+from unittest.mock import AsyncMock, MagicMock, Mock
+
+import numpy as np
+import pytest
+
+from privmm.coding.decoding import WrongResult
+from privmm.coding.pads import add_pad
+from privmm.coordinator.shard import blocks
+from privmm.coordinator.shard.cell import CellPieces
+from privmm.coordinator.shard.collection import Phase
+from privmm.coordinator.shard.collection_table import CollectionTable
+from privmm.coordinator.shard.peer_directory import PeerDirectory
+from privmm.coordinator.shard.piece_receiver import PieceReceiver
+from privmm.protocol import collecting_messages as messages
+from privmm.protocol.counters import Counters
+from privmm.protocol.messages import Offer
+from privmm.protocol.peer_messages import PeerEndpoint
+from privmm.scheduling.events import CollectionFailed
+from privmm.testing.simulator.clock import Clock
+from privmm.worker.peers.author import Author
+from tests.coordinator.distribution import SHARING, Session, create_gate
+
+HASH, OTHER_HASH = b"h" * 32, b"o" * 32
+RECOVERY_THRESHOLD = SHARING.code.recovery_threshold
+
+
+class Cell:
+    """Two collectors, one spare, and more than R authors. A result has `width` ** 2 residues a block."""
+
+    def __init__(self, width=4, count_holders=lambda side: None):
+        self.clock, self.receiver, directory = Clock(0), Mock(), PeerDirectory()
+        self.actions = Mock(get_time=lambda: self.clock.now, get_wall_time=lambda: 0)
+        self.actions.call_later = lambda delay_s, call: self.clock.call_at(self.clock.now + delay_s, call)
+        self.actions.is_excluded.return_value = False
+        sessions = [Session(point) for point in range(1, RECOVERY_THRESHOLD + 5)]
+        for session in sessions:
+            session.send_message = Mock()
+            directory.add_session(session, PeerEndpoint(HASH, 9), "host")
+        self.collectors, self.authors = sessions[:2], sessions[3:]
+        self.table = CollectionTable(self.actions, self.receiver, {s.key: s for s in sessions}, directory)
+        pieces, geometry = (
+            CellPieces(Mock(), 1, RECOVERY_THRESHOLD, 1),
+            Mock(code=SHARING.code, block_width=width),
+        )
+        pieces.set_verifier(Mock())
+        command = Mock(cell_id=1, size_class=1, collector_keys=["1", "2", "3"], link_bytes_per_second=1e8)
+        gates = [create_gate(sessions[: count_holders(side)]) for side in "ab"]
+        self.table.open_cell(command, pieces, geometry, geometry, gates)
+        self.cell = self.table.cells[1]
+        self.ids = [collector.collection_id for collector in self.cell.collectors]
+        for collector, collection_id in zip(self.collectors, self.ids, strict=True):
+            self.table.receive_message(collector, messages.CollectionOpened(collection_id, True), None)
+
+    def push_parts(self, author, held_hash=HASH, reporters=None):
+        self.cell.receive_offer(author, Offer(1, 1e8))
+        self.table.receive_message(author, messages.PartsPushed(self.ids[0], [HASH] * 2), None)
+        for reporter, collection_id in zip(reporters or self.collectors, self.ids, strict=True):
+            self.table.receive_message(
+                reporter, messages.PartsHeld(collection_id, {author.key: held_hash}), None
+            )
+
+    def fill(self):
+        for author in self.authors[:RECOVERY_THRESHOLD]:
+            self.push_parts(author)
+        assert self.cell.phase is Phase.RECEIVING
+        return self
+
+    def get_request(self, index):
+        return self.collectors[index].send_message.call_args.args[0]
+
+    def send_payload(self, index, sender=None, request_id=None):
+        """Return whether the shard takes the next payload of collector `index`."""
+        request, sizes = self.get_request(index), self.cell.collectors[index].expected_sizes
+        reply_type = messages.Result if isinstance(request, messages.Interpolate) else messages.FetchedPart
+        reply = reply_type(self.ids[index], request_id or request.request_id)
+        return self.table.receive_message(sender or self.collectors[index], reply, Mock(nbytes=sizes[0]))
+
+    def start_audit(self, suspected_point=None):
+        assert self.fill().send_payload(0) and self.send_payload(1)
+        self.table.finish_check(self.cell, WrongResult(0, suspected_point))
+        return self
+
+    def list_excluded_names(self):
+        return [call.args[1] for call in self.actions.reject_piece.call_args_list]
+
+    def list_failed_keys(self):
+        events = (call.args[0] for call in self.actions.send_event.call_args_list)
+        return [
+            key for event in events if isinstance(event, CollectionFailed) for key in event.collector_keys
+        ]
+
+
+@pytest.mark.parametrize("short_side", ["a", "b"])
+def test_a_pad_key_needs_a_holder_of_both_sharings(short_side):
+    cell = Cell(count_holders=lambda side: -1 if side == short_side else None)
+    for author in cell.authors[-2:]:
+        cell.cell.receive_offer(author, Offer(1, 1e8))
+    assert [author.send_message.called for author in cell.authors[-2:]] == [True, False]
+
+
+def test_an_author_pads_a_piece_only_for_the_shard_of_its_task():
+    author = Author(network := Mock(), Mock(tasks={1: Mock(command=Mock(shard="shard"))}))
+    for shard, count in ("other", 0), ("shard", 1):
+        author.receive_from_shard(shard, messages.Forward(1, HASH, [], [], []), None)
+        assert network.run_in_thread.call_count == count
+
+
+def test_a_part_whose_hashes_differ_is_not_used():
+    """Otherwise an author's false hash would make an honest collector fail the audit."""
+    (cell := Cell()).push_parts(cell.authors[0], OTHER_HASH)
+    assert not cell.cell.pieces.accepted and cell.receiver.grant_piece.called
+
+
+def test_only_the_collector_reports_the_parts_that_it_holds():
+    (cell := Cell()).push_parts(cell.authors[0], reporters=[cell.authors[0]] * 2)
+    assert not cell.cell.pieces.accepted
+
+
+def test_only_the_collector_sends_its_result():
+    cell = Cell().fill()
+    assert not cell.send_payload(0, sender=cell.authors[0]) and cell.send_payload(0)
+
+
+def test_a_result_from_before_a_withdrawal_is_not_checked():
+    """It interpolates other points, and the audit would find every new part right."""
+    cell = Cell().fill()
+    stale_id, liar = cell.get_request(0).request_id, cell.authors[0]
+    cell.actions.is_excluded = lambda name: name == liar.key
+    cell.table.remove_worker(liar.key, liar.key)
+    cell.push_parts(cell.authors[RECOVERY_THRESHOLD])
+    assert liar.key not in cell.get_request(0).author_names
+    assert not cell.send_payload(0, request_id=stale_id) and cell.send_payload(0)
+
+
+def test_a_collector_that_returns_another_part_frames_no_author():
+    cell = Cell().start_audit()
+    cell.actions.check_part.return_value = None
+    cell.send_payload(0)
+    assert cell.list_excluded_names() == [] and cell.list_failed_keys() == ["1"]
+
+
+def test_the_audit_tests_only_a_part_with_its_authors_hash():
+    key, parts = bytes(32), [np.array([value, 0, 0], np.uint8) for value in (1, 2)]
+    payloads = [add_pad(part, key, 0, 2).data for part in parts]
+    author = Mock(pad_key=key, part_hashes=[hashlib.sha256(payloads[0]).digest()])
+    cell = Mock(residue_count=2)
+    cell.pieces.verifier.check_part = lambda point, prime_index, part: np.array_equal(part, parts[0])
+    assert [PieceReceiver.check_part(Mock(), cell, author, 0, item) for item in payloads] == [True, None]
+
+
+@pytest.mark.parametrize(("has_wrong_part", "excluded_name"), [(False, "1"), (True, "5")])
+def test_a_collector_is_excluded_only_once_every_used_part_has_passed(has_wrong_part, excluded_name):
+    """The errors of colluding authors can point to an honest one, whose part then passes."""
+    cell = Cell().start_audit(suspected_point=4)
+    cell.actions.check_part = lambda _, author, *__: not (has_wrong_part and author.name == "5")
+    for _ in range(1 + RECOVERY_THRESHOLD):
+        assert cell.list_excluded_names() in ([], ["5"])
+        cell.send_payload(0)
+    assert cell.list_excluded_names() == [excluded_name]
+
+
+def test_a_collector_that_starts_fast_and_stalls_makes_no_other_late():
+    """The honest one needs 20 s, on a congested link."""
+    cell = Cell(width=3000).fill()
+    honest, interval_s = cell.cell.collectors[1], 20 / len(cell.cell.collectors[1].expected_sizes)
+    cell.clock.run_until(lambda: False, 0.002)
+    cell.send_payload(0)
+    while not cell.list_failed_keys():
+        if honest.expected_sizes:
+            cell.send_payload(1)
+        cell.clock.run_until(lambda: False, interval_s)
+    assert cell.list_failed_keys() == ["1"]
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+async def test_a_forged_result_is_not_taken_for_a_product_beyond_its_declared_bound(is_forged):
+    verifier = Mock(compute_block_errors=lambda _: np.array([is_forged]))
+    runner = Mock(_verifiers=Mock(build_full_verifier=AsyncMock(return_value=verifier)))
+    cell = Mock(list_direct_pieces=dict, run=Mock(is_bound_declared=True))
+    assert await blocks.BlockRunner._examine_failed_check(runner, cell, []) == (not is_forged)
+    assert runner._report_failure.called == is_forged and not runner._piece_receiver.reject_piece.called
+
+
+@pytest.mark.parametrize("mask_chunks", [(), ("chunk",)])
+def test_a_shard_collects_no_cell_with_stored_masks_whatever_its_scheduler_orders(mask_chunks):
+    receiver = Mock(state=MagicMock(), _unrefreshed_operands={}, _totals=Counters())
+    receiver.state.collections.cells = {}
+    sides = [Mock(operand=Mock(sharing_set=Mock(chunks=chunks))) for chunks in ((), mask_chunks)]
+    with PieceReceiver.receive_pieces(receiver, Mock(collector_keys=["1"]), Mock(), sides):
+        assert receiver.state.collections.open_cell.called == (not mask_chunks)
