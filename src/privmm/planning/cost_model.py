@@ -148,6 +148,7 @@ class Workload(NamedTuple):
     first_fraction: float = 1.0
     """The fraction of the batch's jobs during which all shares of side b must arrive."""
     paths: Paths = DIRECT_PATHS
+    a_matrix_count: int = 1
 
 
 class Usage(NamedTuple):
@@ -164,6 +165,8 @@ class Usage(NamedTuple):
     role_mac_count: float = 0.0
     role_cpu_s: float = 0.0
     """Without the time for `role_bytes` and `role_mac_count`."""
+    b_share_bytes: float = 0.0
+    """The part of `share_bytes` that is of side b."""
 
 
 class Estimate(NamedTuple):
@@ -282,17 +285,20 @@ def _add_trusted_side(
     tail_s: float,
 ) -> Estimate:
     """`times_s` are those of the workers alone: healthy, swinging and degraded."""
-    trusted_s = hostile_s = _estimate_trusted_time(workload, fleet, usage)
-    extra_s = 0.0
+    hostile_usage, extra_s = usage, 0.0
     if workload.paths != DIRECT_PATHS:
-        hostile_s = _estimate_trusted_time(workload, fleet, _add_sabotage(workload, fleet, usage))
+        hostile_usage = _add_sabotage(workload, fleet, usage)
         extra_s = get_peer_setup_time(fleet) / workload.job_count
     if fleet.shared_core_count:  # The roles then delay the shards too.
         extra_s += _get_role_cpu_time(usage, fleet) / fleet.shared_core_count
-    floors_s = trusted_s, trusted_s, hostile_s + tail_s
-    healthy_s, swinging_s, degraded_s = (
-        np.maximum(times_s, floors_s) + extra_s * np.array([1, 1, 2])
-    ).tolist()
+    # The jobs of the first matrix of side a need every share of side b, and the later ones need none.
+    total_s, count = extra_s * np.array([1, 1, 2]), workload.a_matrix_count
+    for weight, extra_bytes in (1, (count - 1) * usage.b_share_bytes), (count - 1, -usage.b_share_bytes):
+        trusted_s, hostile_s = (
+            _estimate_trusted_time(workload, fleet, item, extra_bytes) for item in (usage, hostile_usage)
+        )
+        total_s += weight / count * np.maximum(times_s, (trusted_s, trusted_s, hostile_s + tail_s))
+    healthy_s, swinging_s, degraded_s = total_s.tolist()
     return Estimate(limit, healthy_s, swinging_s, degraded_s, *usage[:4])
 
 
@@ -341,12 +347,14 @@ def _get_role_cpu_time(usage: Usage, fleet: FleetSummary) -> float:
     return usage.role_cpu_s + traffic_s + usage.role_mac_count / fleet.macs_per_second
 
 
-def _estimate_trusted_time(workload: Workload, fleet: FleetSummary, usage: Usage) -> float:
+def _estimate_trusted_time(
+    workload: Workload, fleet: FleetSummary, usage: Usage, extra_share_bytes: float = 0.0
+) -> float:
     """Return the seconds that the shards' processors or links need for one job."""
     time_s = usage.trusted_cpu_s / min(fleet.shard_count, workload.cell_count * workload.job_count)
     if not (fleet.shard_rates and fleet.has_slow_coordinator_links):
         return time_s
-    outbound_bytes = usage.share_bytes + _count_product_bytes(workload)
+    outbound_bytes = usage.share_bytes + extra_share_bytes + _count_product_bytes(workload)
     sizes = usage.piece_bytes, outbound_bytes, usage.piece_bytes + outbound_bytes
     link_s = max(size_bytes / rate for size_bytes, rate in zip(sizes, fleet.shard_rates, strict=True))
     return max(time_s, link_s / fleet.shard_count / _LINK_EFFICIENCY)
@@ -359,13 +367,14 @@ def _count_product_bytes(workload: Workload) -> float:
 
 def _estimate_usage(workload: Workload, fleet: FleetSummary, holder_count: float) -> Usage:
     threshold, code = workload.code.recovery_threshold, workload.code
-    shares = (
+    a, b = (
         _estimate_share_usage(
             workload, side, mask_count, fleet, threshold if side.cell_count == 1 else holder_count
         )
         for side, mask_count in ((workload.a, code.a_mask_count), (workload.b, code.b_mask_count))
     )
-    return _sum_usages(*shares, _estimate_piece_usage(workload, workload.paths.is_collected))
+    pieces = _estimate_piece_usage(workload, workload.paths.is_collected)
+    return _sum_usages(a, b, pieces)._replace(b_share_bytes=b.share_bytes)
 
 
 def _sum_usages(*usages: Usage) -> Usage:

@@ -456,6 +456,7 @@ def _iterate_candidates(
             Traffic(a_residue_count, code.stride, a_use_count),
             Traffic(b_residue_count, columns * inner + b.mask_count, b_use_count),
             paths=paths,
+            a_matrix_count=b.reuse_count,
         )
         yield _Candidate(workload, transposed, stripe_count, group_count, part_count, a_cached, b_cached)
 
