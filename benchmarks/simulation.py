@@ -5,6 +5,8 @@ Usage: python -m benchmarks.simulation {ratios,night} --help
 
 import argparse
 import functools
+import gc
+import logging
 import math
 import re
 from concurrent.futures import ProcessPoolExecutor
@@ -146,6 +148,7 @@ def parse_options():
         help="needed for bad dealers",
     )
     add("--simulated-jobs", dest="simulated_job_count", type=int, help="the rest are extrapolated")
+    add("--tile-factor", type=int, help="larger tiles are faster to simulate")
     add("--seed", type=int)
     night.set_defaults(function=print_nights, preset=Night())
     return parser.parse_args()
@@ -153,5 +156,8 @@ def parse_options():
 
 if __name__ == "__main__":
     options = parse_options()
+    logging.basicConfig(format="%(message)s")
+    logging.getLogger("benchmarks").setLevel(logging.INFO)
+    gc.set_threshold(100_000)
     with ProcessPoolExecutor(options.processes) as pool:
         options.function(options, pool)

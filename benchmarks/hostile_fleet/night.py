@@ -2,10 +2,12 @@
 
 import contextlib
 import itertools
+import logging
 import math
 import random
 from collections import Counter
 from typing import NamedTuple
+from unittest import mock
 
 from benchmarks.hostile_fleet.coarse_dealing import use_coarse_dealing
 from benchmarks.hostile_fleet.scenarios import (
@@ -15,6 +17,7 @@ from benchmarks.hostile_fleet.scenarios import (
     force_splits,
     list_fleet,
 )
+from privmm.planning import planner
 from privmm.planning.cost_model import LinkRates
 from privmm.testing.simulator.cluster import Settings, SimulatedBatch, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.links import Link, SimulatedClient
@@ -24,6 +27,7 @@ FLEETS = ("swinging", "fixed", "full", "healthy")
 """A tenth lies in all but `healthy`. Half are slowed in the first two: a changing half, or honest ones."""
 WORKER = SimulatedProfile(135e9, 4e8, memory_bytes=2700 << 20, disk_bytes=20 * 10**9)
 _INPUT_ENTRY_BYTES = 2
+_logger = logging.getLogger(__name__)
 
 
 class Night(NamedTuple):
@@ -59,6 +63,8 @@ class Night(NamedTuple):
     replaced_fraction: float = 0.0
     """Of the fleet: the oldest workers that new identities replace, evenly over the jobs."""
     is_dealing_coarse: bool = True
+    tile_factor: int = 1
+    """Larger tiles make a simulation faster, and its send windows coarser."""
     simulated_job_count: int | None = None
     """The run stops after this many jobs. The others are taken to end at the rate of its last third."""
 
@@ -99,6 +105,11 @@ THIN_UPLINK = Night(
 """The like of benchmarks/thin_uplink.py."""
 
 
+def enlarge_tiles(factor):
+    names = "_MAX_TILE_SIZE", "_MAX_TILE_COEFFICIENT_COUNT"
+    return mock.patch.multiple(planner, **{name: factor * getattr(planner, name) for name in names})
+
+
 class NightRun:
     def __init__(self, night):
         self._night, self._random = night, random.Random(night.seed)
@@ -135,7 +146,7 @@ class NightRun:
         if night.loss_at_s is not None:
             cluster.clock.call_at(started_at + night.loss_at_s, self._remove_tenth)
         self._start_groups()
-        with force_splits(night.splits):
+        with force_splits(night.splits), enlarge_tiles(night.tile_factor):
             count = night.simulated_job_count or night.cohort_count * night.model_count
             if not cluster.clock.run_until(lambda: len(cluster.finish_times) >= count, 1e5):
                 raise TimeoutError(f"{night} did not end")
@@ -199,6 +210,10 @@ class NightRun:
 
     def _finish_job(self, job):
         self._unfinished = [jobs for jobs in (jobs - {job} for jobs in self._unfinished) if jobs]
+        if len(self.cluster.finish_times) % self._night.model_count == 0:
+            _logger.info(
+                "%d jobs have ended at %.0f s", len(self.cluster.finish_times), self.cluster.clock.now
+            )
         self._replace_workers()
         self._start_groups()
 
