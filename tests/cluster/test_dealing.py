@@ -14,7 +14,6 @@ from tests.cluster.support import (
     find_leader,
     keep_minimal_fleet,
     list_worker_names,
-    patch_nodes,
     reset_cluster,
     run_job,
     set_profiles,
@@ -25,22 +24,14 @@ from tests.coding.share_audit import audit_zero_shares, load_shares
 from tests.waiting import wait_until
 
 SHAPE = (1200, 400, 100)
-WITHOUT_COLLECTING = """
-import sys
-if "privmm.coordinator.scheduler" in sys.orig_argv:
-    from privmm.scheduling.peer_roles import PeerRoles
-    PeerRoles.assign_collectors = lambda *_: []
-"""
 
 
 @pytest.fixture(scope="module")
-def shared_cluster(tmp_path_factory):
-    with pytest.MonkeyPatch.context() as monkeypatch:
-        patch_nodes(monkeypatch, tmp_path_factory.mktemp("patch"), WITHOUT_COLLECTING)
-        with start_cluster(12, 1, coordinators=3, shard_memory_bytes=SMALL_SHARD_MEMORY_BYTES) as cluster:
-            with cluster.connect() as client:
-                client.set_policy(data_path="peers")
-            yield cluster
+def shared_cluster():
+    with start_cluster(12, 1, coordinators=3, shard_memory_bytes=SMALL_SHARD_MEMORY_BYTES) as cluster:
+        with cluster.connect() as client:
+            client.set_policy(data_path="dealt")
+        yield cluster
 
 
 def check_is_dealt(status):
@@ -112,5 +103,5 @@ def test_newcomers_get_dealt_shares_with_z_from_an_entropy_device(tmp_path):
         wait_until(lambda: len(list_worker_names(client, "active")) == 5)
         status = check_result(client.submit(*inputs), expected)
         check_is_dealt(status)
-    audit_zero_shares(shares := load_shares(tmp_path), 2)
-    assert len({share.point for share in shares}) == 10
+    audit_zero_shares(load_shares(tmp_path), 2)
+    assert all(any(tmp_path.glob(f"{worker.name}/*.npz")) for worker in cluster.workers[5:])

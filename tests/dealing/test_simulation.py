@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from privmm.coordinator.shard.dealing_state import DealingState
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.protocol.dealing_messages import PullSubshares
-from privmm.scheduling.peer_roles import PeerRoles
 from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.sharing_sets import PrivacyViolationError
 from privmm.testing.simulator.worker import SimulatedProfile
@@ -18,12 +17,7 @@ PROFILE = SimulatedProfile(1e10, 5e7)
 JOBS = [SimulatedJob(a, b, (8000, 2000, 400)) for a in ("a0", "a1") for b in ("b0", "b1")]
 
 
-@pytest.fixture(autouse=True)
-def disable_collecting(monkeypatch):
-    monkeypatch.setattr(PeerRoles, "assign_collectors", lambda *_: [])
-
-
-def create_cluster(behavior="honest", data_path="peers"):
+def create_cluster(behavior="honest", data_path="dealt"):
     profiles = [PROFILE._replace(behavior=behavior)] * 3 + [PROFILE] * 27
     return SimulatedCluster(Settings(3, 2, data_path=data_path), profiles)
 
@@ -37,7 +31,7 @@ def list_dealings(cluster):
 
 
 @functools.cache
-def simulate_jobs(behavior, data_path="peers"):
+def simulate_jobs(behavior, data_path="dealt"):
     """Return the duration, and the bytes that the shards sent."""
     duration_s = (cluster := create_cluster(behavior, data_path)).run_jobs(JOBS)
     assert not cluster.excluded_keys
@@ -95,7 +89,7 @@ def test_the_checker_finds_a_dealer_that_is_no_recorded_holder(monkeypatch):
 def test_a_slowed_half_on_slow_links_causes_no_fallback(monkeypatch):
     monkeypatch.setattr(DealingState, "_fall_back", fall_back := Mock())
     profiles = [PROFILE._replace(link_bytes_per_second=rate) for rate in (1.5e6, 5e5)] * 10
-    cluster = SimulatedCluster(Settings(2, 3, data_path="peers"), profiles)
+    cluster = SimulatedCluster(Settings(2, 3, data_path="dealt"), profiles)
     cluster.submit_jobs([SimulatedJob("a", "b", (8000, 4000, 400))])
     assert cluster.clock.run_until(lambda: cluster.finish_times or fall_back.called, 3600)
     assert not fall_back.called
