@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.coding.parameters import Code
-from privmm.planning.memory import count_window_cells, get_dealer_memory_bytes
+from privmm.planning.memory import count_window_cells, get_dealer_memory_bytes, get_dealing_bytes
 from privmm.planning.paths import (
     DIRECT_PATHS,
     MALICIOUS_FRACTION,
@@ -395,7 +395,8 @@ def _estimate_share_usage(
         return Usage(cpu_s + holder_count * size_bytes * S_PER_SHARE_BYTE, holder_count * size_bytes)
     # A dealing takes at most half of what its shard may keep on a dealer.
     dealt_bytes, pull_count = dealt_count * size_bytes, slice_count + mask_count
-    max_dealt_bytes = dealer_count * get_dealer_memory_bytes(fleet.worker_memory_bytes, fleet.shard_count) / 2
+    dealer_memory_bytes = get_dealer_memory_bytes(fleet.worker_memory_bytes, fleet.shard_count)
+    max_dealt_bytes = dealer_count * get_dealing_bytes(dealer_memory_bytes)
     dealing_count = share_count + dealt_bytes / max_dealt_bytes
     peer_bytes = holder_count * size_bytes * pull_count / slice_count
     cpu_s += dealt_count * side.residue_count * pull_count * _S_PER_MAC + dealt_bytes * S_PER_SHARE_BYTE

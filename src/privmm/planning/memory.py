@@ -1,5 +1,6 @@
 """How a shard's and a worker's memory is divided, and what a cell needs of it."""
 
+from privmm.coding.geometry import SharingGeometry
 from privmm.coding.parameters import Code, divide_up
 
 CELL_MEMORY_FRACTION = 0.55
@@ -14,6 +15,8 @@ FETCH_MEMORY_FRACTION = 0.25
 MIN_WINDOW_CELL_COUNT = 96
 """The cells of one size class that may be open at once, however few the shards."""
 _WINDOW_CELLS_PER_SHARD = 2
+_MAX_DEALING_BYTES, _MAX_PULLED_BYTES = 8 << 20, 32 << 20
+"""Of one dealing, on a dealer and on a recipient. A larger one needs fewer pulls, but takes longer."""
 _CHECK_ROW_BYTES = 128
 _MIN_ROLE_MEMORY_BYTES = 1 << 26
 
@@ -36,6 +39,17 @@ def get_collection_bytes(recovery_threshold: int, part_bytes: int) -> int:
 def get_dealer_memory_bytes(share_memory_bytes: int, shard_count: int) -> int:
     """Return what one shard may keep on each dealer. A quarter of the budget is for its own pulls."""
     return 3 * get_role_memory_bytes(share_memory_bytes) // (4 * shard_count)
+
+
+def get_dealing_bytes(dealer_memory_bytes: int) -> int:
+    """Return a dealer's input in the largest dealing. The next one fills the rest of the memory."""
+    return min(_MAX_DEALING_BYTES, 3 * dealer_memory_bytes // 4)
+
+
+def count_dealing_tiles(sharing: SharingGeometry, slice_count: int, dealer_memory_bytes: int) -> int:
+    """Return the tiles of the largest dealing."""
+    share_bytes = get_dealing_bytes(dealer_memory_bytes) * slice_count // sharing.coefficient_count
+    return max(1, min(share_bytes, _MAX_PULLED_BYTES) // sharing.packed_tile_size_bytes)
 
 
 def get_piece_buffer_bytes(code: Code, stripe_height: int, group_width: int) -> int:

@@ -1,14 +1,13 @@
 """Which shard encodes each segment of a share, and when it is told to."""
 
 import itertools
-import math
 import zlib
 from collections import defaultdict
 
 from msgspec.structs import replace
 
 from privmm.coding.parameters import divide_up
-from privmm.planning.memory import SOURCE_MEMORY_FRACTION, get_dealer_memory_bytes
+from privmm.planning.memory import SOURCE_MEMORY_FRACTION, count_dealing_tiles, get_dealer_memory_bytes
 from privmm.protocol.commands import CancelSegment, Outbox, PlaceSegments, SendSegment
 from privmm.protocol.specs import SegmentSpec
 from privmm.scheduling import tuning
@@ -18,6 +17,8 @@ from privmm.scheduling.state import Share
 from privmm.scheduling.worker_set import NO_WORKERS, WorkerSet
 
 _MAX_ITEM_BYTES = 8
+_MAX_DEALING_SHARD_COUNT = 6
+"""A dealt share of side b is spread over this many shards, since each segment costs all recipients' pulls."""
 
 
 class SegmentDispatcher:
@@ -135,12 +136,13 @@ class SegmentDispatcher:
         short_count = int(send_s / tuning.MAX_SEGMENT_S) + 1
         if dealing := self._roles.choose_dealers(share, len(self._fleet.usable)):
             # A shorter segment than one dealing would only make the subshares smaller.
-            dealer_bytes = share.spec.packed_bytes * dealing.share_count / len(dealing.dealers)
-            short_count = min(short_count, math.ceil(2 * dealer_bytes / self._get_dealer_memory_bytes()))
+            tile_count = count_dealing_tiles(geometry, dealing.slice_count, self._get_dealer_memory_bytes())
+            short_count = min(short_count, divide_up(share.spec.tile_count, tile_count))
         if share.spec.side == "a":  # Other stripes keep the other shards busy.
             return min(short_count, len(shards), share.spec.tile_count)
         # Every cell waits for side b, so all shards send it. Each segment's plaintext must also fit.
-        spread_count = divide_up(len(shards), geometry.partition.sharing_count)
+        shard_count = min(len(shards), _MAX_DEALING_SHARD_COUNT) if dealing else len(shards)
+        spread_count = divide_up(shard_count, geometry.partition.sharing_count)
         spread_count = min(spread_count, int(send_s / tuning.ORDER_LATENCY_S))
         source_bytes = _MAX_ITEM_BYTES * geometry.width * (geometry.inner_range[1] - geometry.inner_range[0])
         fitting_count = divide_up(source_bytes, int(SOURCE_MEMORY_FRACTION * shards[0].memory_bytes))

@@ -15,16 +15,12 @@ from privmm.coding.geometry import Slicing
 from privmm.coding.masks import draw_keys
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.transfer import Dealing, DistributorActions, Recipient, Transfer
+from privmm.planning.memory import count_dealing_tiles
 from privmm.protocol import dealing_messages as messages
 from privmm.protocol.counters import Counters
 from privmm.scheduling.events import PeerTrafficCounted
 from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
-_MAX_DEALER_BYTES = 8 << 20
-_MAX_RECIPIENT_BYTES = 32 << 20
-"""Of one dealing. A larger one has larger subshares, and delays its first tile for longer."""
-_MAX_MEMORY_FRACTION = 0.75
-"""Of the shard's part of a dealer's memory. The next dealing fills the rest while this one is pulled."""
 _MAX_DEALER_BUFFER_BYTES = 2 << 20
 _CHECK_INTERVAL_S = 0.5
 _DEALER_TIMEOUT_S, _QUORUM_TIMEOUT_S = 2.0, 60.0
@@ -247,10 +243,9 @@ def _get_timeout(transfer: Transfer, min_timeout_s: float) -> float:
 def _choose_tiles(transfer: Transfer, position: int, slice_count: int) -> tuple[range, Slicing]:
     """Divide the transfer's tiles from `position` on equally among few dealings, and return the first."""
     geometry, share = transfer.geometry, transfer.share
-    dealer_bytes = min(_MAX_DEALER_BYTES, _MAX_MEMORY_FRACTION * transfer.command.dealer_memory_bytes)
-    share_bytes = min(_MAX_RECIPIENT_BYTES, dealer_bytes * slice_count / geometry.coefficient_count)
+    max_count = count_dealing_tiles(geometry, slice_count, transfer.command.dealer_memory_bytes)
     stop = max(transfer.awaited_tiles.values()).bit_length()
-    dealing_count = math.ceil((stop - position) / max(1, share_bytes // transfer.tile_size_bytes))
+    dealing_count = math.ceil((stop - position) / max_count)
     positions = range(position, position + math.ceil((stop - position) / dealing_count))
     tile_sizes = [math.prod(share.get_tile_shape(transfer.tiles[index])[1:]) for index in positions]
     code = geometry.code
