@@ -1,22 +1,16 @@
 """Assembly of row blocks from bands of columns that are each read top to bottom, in bounded memory."""
 
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.source import READ_SIZE_BYTES, regroup_rows
-from privmm.client.formats.spools import Spool, SpooledArray
+from privmm.client.formats.spools import SpooledArray
 
 Band = Sequence[SpooledArray]
 """Consecutive rows of some columns."""
-
-
-def store_bands(spool: Spool, bands: Iterable[Iterable[NDArray[Any]]]) -> list[Band]:
-    """Several of `bands` are read at once, on threads."""
-    return list(map_in_threads(lambda blocks: list(map(spool.store_array, blocks)), bands))
 
 
 def assemble_rows(bands: Sequence[Band], preferred_row_count: int) -> Generator[NDArray[Any]]:

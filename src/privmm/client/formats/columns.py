@@ -79,7 +79,7 @@ class ColumnSelection:
 
 def is_id_name(name: str) -> bool:
     """Return whether `name` is `id`, ends in that word as `patient_id` and `patientId` do, or is `IID`."""
-    return bool(_ID_NAME_PATTERN.fullmatch(name))
+    return name[-2:].lower() == "id" and bool(_ID_NAME_PATTERN.fullmatch(name))
 
 
 def find_unused_names(names: Sequence[str], options: ReadSettings) -> set[str]:

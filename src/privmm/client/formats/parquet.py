@@ -14,9 +14,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from privmm.client.formats.bands import assemble_rows, store_bands
+from privmm.client.formats.bands import assemble_rows
 from privmm.client.formats.locations import FileStatus
 from privmm.client.formats.options import ReadSettings
+from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.spools import Spool
 from privmm.client.formats.tables import ArrowLayout, get_batch_values
@@ -146,7 +147,10 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
         layout.add_row_ids(reader, rows, partial(readers.read_column, group_index))
         columns = range(reader.column_count)
         ranges = [columns[start : start + band_width] for start in columns[::band_width]]
-        bands = store_bands(Spool(options.get("memory_budget")), map(read_band, ranges))
+        spool = Spool(options.get("memory_budget"))
+        # Each thread opens a reader of its own, which a sample does not repay.
+        map_bands = map if reader.sample_row_count else map_in_threads
+        bands = list(map_bands(lambda band: list(map(spool.store_array, read_band(band))), ranges))
         return assemble_rows(bands, preferred_row_count)
 
     reader = layout.create_reader(metadata.num_rows, read_blocks)

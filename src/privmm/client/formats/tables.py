@@ -198,7 +198,7 @@ def get_arrow_dtype(arrow_type: Any) -> np.dtype[Any] | None:
 
 def get_batch_values(batch: Any, indexes: list[int], dtype: np.dtype[Any]) -> NDArray[Any]:
     """Return the given columns, with nulls masked."""
-    batch = batch.select(indexes)
+    batch = batch if indexes == list(range(batch.num_columns)) else batch.select(indexes)
     if dtype.kind in "iuf":
         with suppress(pa.ArrowTypeError):  # Raised for a null or a dictionary.
             return np.asarray(batch.to_tensor(row_major=False).to_numpy())
