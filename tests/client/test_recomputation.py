@@ -117,6 +117,28 @@ def test_points_model_in_text_may_score_zero(client, tmp_path):
     np.testing.assert_allclose(scores[:, 0], cohort @ [0.1, 0.2, 0.7] - 0.3, atol=1e-6)
 
 
+def test_outliers_cost_one_further_read_of_a_large_cohort_for_all_models(client, monkeypatch, tmp_path):
+    """The outliers cancel, so their scores do not grow with their bounds."""
+    monkeypatch.setattr("privmm.client.scoring.rereading._MAX_CACHED_COHORT_BYTES", 0)
+    monkeypatch.setattr("privmm.client.scoring.conversion.READ_SIZE_BYTES", 50_000)
+    cohort, read_counts = np.random.default_rng(0).normal(size=(600, 3)), []
+    cohort[[7, 450, 599], :2] = 1e9
+
+    def read_cohort():
+        read_counts[-1] += 1
+        return cohort
+
+    for model_count in (1, 4):
+        read_counts.append(0)
+        models = {f"m{index}": np.array([[0.7], [-0.7], [0.1 + index]]) for index in range(model_count)}
+        summary = client.run_batch({"a": read_cohort}, models, f"{tmp_path}/{model_count}", as_float=True)
+        assert summary.failures == {}
+        for name, model in models.items():
+            scores = np.load(f"{tmp_path}/{model_count}/a__{name}.npy")
+            np.testing.assert_allclose(scores, cohort @ model, rtol=1e-3, atol=1e-4)
+    assert read_counts[0] == read_counts[1]
+
+
 def test_packed_models_of_codes_share_one_further_read_of_a_large_cohort(client, monkeypatch):
     """Most scores are equal and the intercept is 0, so each model needs its spread from the inputs."""
     monkeypatch.setattr("privmm.client.scoring.rereading._MAX_CACHED_COHORT_BYTES", 0)

@@ -81,10 +81,10 @@ def test_concurrent_passes_do_not_overwrite_the_buffer_of_a_source():
         assert list(executor.map(read_pass, [OverlappingArray(values)] * 2)) == [values.tolist()] * 2
 
 
-def test_batch_refuses_a_one_pass_stream(client):
+def test_batch_reads_a_one_pass_stream_once(client):
     scores, summary = score_batch(client, {"a": OnePassStream(COHORT)}, {"m": MODEL})
-    [cause] = summary.failures.values()
-    assert scores == {} and "two reads differ in their row count" in cause
+    assert summary.failures == {}
+    np.testing.assert_allclose(scores["a", "m"], COHORT @ MODEL, rtol=1e-6)
 
 
 def test_model_file_that_is_replaced_during_multiply_is_refused(client, tmp_path):

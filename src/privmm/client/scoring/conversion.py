@@ -11,6 +11,7 @@ held until then, or converted at once if its first rows predict that every bound
 import collections
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -37,6 +38,7 @@ from privmm.tolerance import (
 
 _MAX_RELIABLE_RATIO = 100
 """Of a bound to the default tolerance. Beyond it, the scores that set the tolerance may be mostly error."""
+_COARSE_ROW_COUNT = 256
 _MIN_WIDTH = 64
 """Narrower models get blocks of one height, and so share a cached cohort."""
 _PREDICTION_MARGIN = 2
@@ -61,8 +63,8 @@ class ScoreSettings(NamedTuple):
     """Returns the option that divides the error bounds by `ratio`, if one does."""
     read_inputs: Callable[[int], Generator[Inputs, None, None]] | None = None
     """Reads the inputs again, in row blocks of the given height. Without it, no score is recomputed."""
-    read_sample: Callable[[int], Inputs] | None = None
-    """The same for the rows that define the spreads."""
+    read_sample: Callable[[Indexes, int], Inputs] | None = None
+    """The same for some ascending rows. The models of a cohort share the read."""
     recomputes_any_score: bool = False
     """Otherwise only those that lack the proof of a spread, and not precision."""
 
@@ -152,7 +154,7 @@ class ScoreConverter:
         """The scores are provisional until `find_refusal` has returned None."""
         rows, max_bound, may_refuse = slice(0, 0), 0.0, self.may_refuse
         height = 1 + _BLOCK_BYTES // (8 * max(1, len(self._limits)))
-        with closing(_InputCursor(self._settings, self._height)) as cursor:
+        with closing(_InputCursor(self._settings, self._height, self._row_units[:, 0])) as cursor:
             for block in regroup_rows(blocks, self._height) if may_refuse else _split_blocks(blocks, height):
                 rows = slice(rows.stop, rows.stop + len(block))
                 scores = self._scale_rows(block, rows)
@@ -197,7 +199,7 @@ class ScoreConverter:
             (self._max_bounds > self._limits) & (self._limits <= self._apparent_limits / 2)
         )
         if len(columns) and self._settings.read_sample:
-            spreads = recompute_spreads(self._settings.read_sample(self._height), columns)
+            spreads = recompute_spreads(self._settings.read_sample(self._sample_rows, self._height), columns)
             self._limits[columns] = np.maximum(self._limits[columns], RELATIVE_LIMIT * spreads)
 
     def _check_scores(self, cursor: "_InputCursor", rows: slice, integers: Integers, scores: Floats) -> float:
@@ -219,7 +221,9 @@ class ScoreConverter:
         if is_selected.any():
             # A tight absolute tolerance would have every score summed in fractions.
             fraction_limits = self._limits if self.needs_spreads else np.full_like(self._limits, np.inf)
-            recompute_scores(cursor.read_rows(rows), scores, bounds, is_selected, fraction_limits)
+            recompute_scores(
+                cursor.read_rows(rows, is_selected), scores, bounds, is_selected, fraction_limits
+            )
             is_unproven = self._find_unproven(scores, bounds)
         limits = np.where(bounds > self._apparent_limits, self._apparent_limits, self._limits)
         self._check.add_rows(np.arange(rows.start, rows.stop), bounds * is_unproven, limits)
@@ -232,13 +236,32 @@ def _split_blocks(blocks: Iterable[Integers], max_height: int) -> Iterator[Integ
 
 
 class _InputCursor:
-    """Opens the inputs for the first block that needs them, and reads on from there."""
+    """Opens the inputs for the first block that needs them, and reads on from there.
 
-    def __init__(self, settings: ScoreSettings, height: int) -> None:
+    The rows with the largest units, which hold the outliers, come from a sample instead. So a few outliers
+    cost one more read of a cohort, and not one for each model.
+    """
+
+    def __init__(self, settings: ScoreSettings, height: int, row_units: Floats) -> None:
         self._blocks = settings.read_inputs(height) if settings.read_inputs else None
+        self._read_sample, self._height, self._row_units = settings.read_sample, height, row_units
         self._row_count = 0
 
-    def read_rows(self, rows: slice) -> Inputs:
+    @cached_property
+    def _coarse_rows(self) -> Indexes:
+        return np.sort(np.argsort(-self._row_units, kind="stable")[:_COARSE_ROW_COUNT])
+
+    @cached_property
+    def _coarse_inputs(self) -> Inputs | None:
+        return self._read_sample and self._read_sample(self._coarse_rows, self._height)
+
+    def read_rows(self, rows: slice, is_selected: NDArray[np.bool_]) -> Inputs:
+        """A row without a selected score may hold anything."""
+        needed_rows = rows.start + np.flatnonzero(is_selected.any(axis=1))
+        if np.isin(needed_rows, self._coarse_rows).all() and (sample := self._coarse_inputs):
+            features = np.zeros((len(is_selected), sample.features.shape[1]))
+            features[needed_rows - rows.start] = sample.features[self._coarse_rows.searchsorted(needed_rows)]
+            return sample._replace(features=features)
         for inputs in self._blocks or ():
             self._row_count += len(inputs.features)
             if self._row_count == rows.stop:

@@ -45,7 +45,7 @@ from privmm.client.scoring.sources import (
 )
 from privmm.client.upload import UploadSource
 from privmm.errors import InvalidInputError
-from privmm.tolerance import Floats
+from privmm.tolerance import Floats, Indexes
 
 _MAX_CACHED_WEIGHT_BYTES = 256 << 20
 
@@ -274,10 +274,12 @@ class Preparer:
         ):
             yield Inputs(block, aligned, exactness)
 
-    def _read_sample(self, features: Factor, weights: Factor, row_count: int, height: int) -> Inputs:
+    def _read_sample(
+        self, features: Factor, weights: Factor, row_count: int, rows: Indexes, height: int
+    ) -> Inputs:
         aligned = self.read_weights(weights, self.get_layout(features))
         weights.check_unchanged()
-        sample, exactness = self._cohort_cache.get_sample(features, row_count, height)
+        sample, exactness = self._cohort_cache.get_sample(features, rows, row_count, height)
         return Inputs(sample, aligned, exactness)
 
     def _get_factors(self, layout: Layout) -> Floats | None:

@@ -1,6 +1,6 @@
 """Reads the unrounded features again, for the scores that their product does not prove.
 
-Each of a pack's models may need the same cohort, so its sample is cached, and all of it if it is small.
+Each of a pack's models may need the same cohort, so its samples are cached, and all of it if it is small.
 """
 
 import threading
@@ -13,10 +13,10 @@ from privmm.client.formats.values import Exactness
 from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.sources import FixedFeatures
 from privmm.errors import InvalidInputError
-from privmm.tolerance import SPREAD_ROW_COUNT, Floats, select_evenly
+from privmm.tolerance import Floats, Indexes
 
 _MAX_CACHED_COHORT_BYTES = 256 << 20
-_CACHED_SAMPLE_COUNT = 4
+_CACHED_SAMPLE_COUNT = 8
 
 Values = tuple[Floats, Exactness]
 _SpooledValues = tuple[SpooledArray, Exactness]
@@ -29,7 +29,7 @@ class CohortCache:
         self._intercept = intercept
         self._lock = threading.Lock()
         self._cohorts: dict[tuple[Factor, int], list[_SpooledValues]] = {}
-        self._samples: dict[Factor, _SpooledValues] = {}
+        self._samples: dict[tuple[Factor, bytes], _SpooledValues] = {}
 
     def iterate_blocks(self, features: Factor, shape: tuple[int, int], height: int) -> Generator[Values]:
         if 8 * shape[0] * shape[1] > _MAX_CACHED_COHORT_BYTES:
@@ -44,23 +44,22 @@ class CohortCache:
             blocks = self._cohorts[features, height]
         yield from ((block[:], exactness) for block, exactness in blocks)
 
-    def get_sample(self, features: Factor, row_count: int, height: int) -> Values:
-        """Return the rows that define the spreads."""
+    def get_sample(self, features: Factor, rows: Indexes, row_count: int, height: int) -> Values:
+        """Return the ascending `rows` of the cohort's `row_count`."""
         with self._lock:
-            if features not in self._samples:
-                rows, parts, start = select_evenly(row_count, SPREAD_ROW_COUNT), [], 0
-                exactness = Exactness(True)
+            if (key := (features, rows.tobytes())) not in self._samples:
+                parts, start, exactness = [], 0, Exactness(True)
                 for block, exactness_so_far in self._read_blocks(features, height):
                     parts.append(block[rows[(start <= rows) & (rows < start + len(block))] - start])
                     start, exactness = start + len(block), exactness_so_far
                 if start != row_count:
                     raise InvalidInputError("the features changed while they were read")
                 self._samples = dict(list(self._samples.items())[1 - _CACHED_SAMPLE_COUNT :])
-                self._samples[features] = (
+                self._samples[key] = (
                     Spool(features.memory_budget).store_array(np.concatenate(parts)),
                     exactness,
                 )
-            sample, exactness = self._samples[features]
+            sample, exactness = self._samples[key]
         return sample[:], exactness
 
     def _read_blocks(self, features: Factor, height: int) -> Generator[Values]:
