@@ -8,7 +8,9 @@ import pytest
 
 from privmm.chunks.routing import ChunkRouter
 from privmm.coordinator import messages
+from privmm.coordinator.control.supervisor import Supervisor
 from privmm.coordinator.scheduler.slow_links import MEASUREMENT_INTERVAL_COUNT, RECOVERY_INTERVAL_COUNT
+from privmm.coordinator.scheduler.term import Term
 from privmm.coordinator.shard.peer_rates import PeerRateMeter, send_filler
 from privmm.scheduling import events
 from tests.coordinator.test_partial_partitions import RECORDS, Cluster, clock
@@ -138,3 +140,15 @@ def test_small_writes_avoid_a_slow_disk_until_its_times_expire():
     assert (get_order(1), get_order(2)) == ("cab", "abc")
     peers[0].written_at -= 60
     assert get_order(2) == "acb"
+
+
+@pytest.mark.parametrize("slow_name", "ab")
+def test_leader_resigns_only_if_its_own_link_is_slow(slow_name):
+    term, supervisor = Mock(_coordinator="a", epoch=7, _is_settled=False), Mock()
+    term._shards.get_slow_names.return_value = {slow_name}
+    Term.check_peers(term)
+    [faults] = [
+        item for (item,), _ in term._send_to_main.call_args_list if isinstance(item, messages.ShardFaults)
+    ]
+    Supervisor._receive_message(supervisor, Mock(), faults)
+    assert supervisor._depose_leader.called == (slow_name == "a")

@@ -11,7 +11,6 @@ from privmm.coordinator.control.membership.leases import Lease
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.etcd import write_probe
 from privmm.metadata.etcd.gateway import EtcdGateway, StatusReply
-from privmm.metadata.etcd.router import PROBE_READ
 from tests.metadata.etcd_cluster import TIMEOUT_S
 from tests.metadata.test_etcd_majority import cluster
 from tests.waiting import wait_until_async
@@ -33,7 +32,7 @@ def delay_fsyncs(monkeypatch, delays_s):
         )
 
     async def send_slow_write(probe):
-        await asyncio.gather(send_write(probe), asyncio.sleep(1.1 * write_probe.MIN_SLOW_FSYNC_S))
+        await asyncio.gather(send_write(probe), asyncio.sleep(1.1 * write_probe.MIN_SLOW_DELAY_S))
 
     monkeypatch.setattr(EtcdGateway, "fetch_page", fetch_slow_metrics)
     monkeypatch.setattr(write_probe.WriteProbe, "send_write", send_slow_write)
@@ -72,13 +71,18 @@ async def test_no_member_is_avoided_if_every_majority_has_a_slow_disk(
 ):
     urls = delay_fsyncs(monkeypatch, {member.url: 0.3 for member in cluster.members[:slow_count]})
     await cluster.open_store()
-    await wait_until_async(lambda: len(urls) > 15)
+    await wait_until_async(lambda: len(urls) > 18)
     assert "etcd_member_slow" not in caplog.text
 
 
-@pytest.mark.parametrize(("has_quorum", "leader_id"), [(False, "1"), (True, "2"), (True, "1")])
-async def test_only_a_leader_whose_reads_are_fast_is_stalled(monkeypatch, has_quorum, leader_id):
-    monkeypatch.setattr(write_probe, "HEDGE_DELAY_S", 0.001)
+@pytest.mark.parametrize(
+    ("leader_id", "has_quorum", "expected_count"), [("1", True, 5), ("1", False, 10), ("2", True, None)]
+)
+async def test_stalled_leader_is_reported_and_sooner_if_its_reads_are_fast(
+    monkeypatch, leader_id, has_quorum, expected_count
+):
+    monkeypatch.setattr(write_probe, "HEDGE_DELAY_S", 2**-10)
+    monkeypatch.setattr(write_probe, "MAX_LEADER_STALL_S", 10 * 2**-10)
     gateway = AsyncMock()
     gateway.find_quorum.return_value = has_quorum
     gateway.post.return_value = Mock(leader=leader_id, header=Mock(member_id="1"))
@@ -87,8 +91,7 @@ async def test_only_a_leader_whose_reads_are_fast_is_stalled(monkeypatch, has_qu
     probe.is_stalled.set()
     task = asyncio.create_task(probe.wait_for_stalled_leader("url"))
     await wait_until_async(lambda: task.done() or gateway.find_quorum.await_count > 20)
-    assert task.done() == (has_quorum and leader_id == "1")
-    gateway.find_quorum.assert_awaited_with(["url"], PROBE_READ, 0.001)
+    assert (gateway.find_quorum.await_count if task.done() else None) == expected_count
     task.cancel()
 
 

@@ -216,6 +216,8 @@ class ShardFaults(Message, frozen=True):
     epoch: int
     causes: dict[str, str]
     """By shard: why it cannot work."""
+    is_leader_slow: bool = False
+    """Whether the leader's own link is far slower than those between the others."""
 
 
 class SetsReported(Message, frozen=True):

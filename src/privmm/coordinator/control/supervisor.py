@@ -240,6 +240,8 @@ class Supervisor:
                     self._depose_leader(epoch, f"only {worker_count} workers reach its scheduler")
             case messages.ShardFaults():
                 self._shard_faults = message
+                if message.is_leader_slow:
+                    self._depose_leader(message.epoch, "its link has under a tenth of the others' rate")
             case messages.SetsReported(set_ids):
                 if unknown_ids := set_ids.difference(catalog.get_all(SharingSetRecord)):
                     self._start_task(lambda: self._report_deleted_sets(unknown_ids))

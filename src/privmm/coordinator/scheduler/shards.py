@@ -129,7 +129,7 @@ class ShardLinks:
             is_admitted = self.reachability.admissions.get(name, shard.is_admitted)
             if (is_responsive, is_admitted) != (shard.is_responsive, shard.is_admitted):
                 self._handle_event(events.ShardHealthChanged(name, is_responsive, is_admitted))
-        missing_keys, slow_names = list(self.reachability.missing_keys), list(self._get_slow_names())
+        missing_keys, slow_names = list(self.reachability.missing_keys), list(self.get_slow_names())
         for name, connection in self.connections.items():
             is_live = fleet.shards[name] in fleet.live_shards
             connection.send_message(
@@ -206,7 +206,7 @@ class ShardLinks:
                 causes[name] = f"it does not reach the data ports of {' and '.join(peers)}"
         return causes
 
-    def _get_slow_names(self) -> set[str]:
+    def get_slow_names(self) -> set[str]:
         return self._slow_links.slow_names - self._scheduler.fleet.required_disks
 
     def _find_slow_shards(self, faults: dict[str, str], has_work: bool) -> dict[str, str]:
@@ -216,7 +216,7 @@ class ShardLinks:
             if name not in faults:
                 shards[connection.identity.name].append(connection)
         self._slow_links.check_links(shards, has_work)
-        slow_names = self._get_slow_names()
+        slow_names = self.get_slow_names()
         return {
             name: "its coordinator's link has under a tenth of the others' rate"
             for name, connection in self.connections.items()

@@ -85,7 +85,8 @@ class Term:
             self._send_to_main(messages.SchedulerIsolated(self.epoch, worker_count))
         if self._shards.faults != self._reported_faults:
             self._reported_faults = self._shards.faults
-            self._send_to_main(messages.ShardFaults(self.epoch, self._reported_faults))
+            is_slow = self._coordinator in self._shards.get_slow_names()
+            self._send_to_main(messages.ShardFaults(self.epoch, self._reported_faults, is_slow))
         self._report_traffic()
         self._report_opened_plans()
         if not self._is_settled or self._reported_at + _FLEET_REPORT_INTERVAL_S < min(

@@ -60,8 +60,8 @@ STUCK_JOIN_DURATION_S = 10.0
 """A learner that stays this long may have refused this member's database, which is then verified early."""
 MINIMUM_TRANSFER_INTERVAL_S = 60.0
 """Between leadership transfers after failed joins. Each renews all leases, so this exceeds their TTLs."""
-ELECTION_PAUSE_S = 2.0
-"""Twice the longest election timeout."""
+ELECTION_PAUSE_S = 5.0
+"""An election takes 1 s, once the heartbeats that are queued on a slow link have arrived."""
 MAXIMUM_FAILED_SEED_COUNT = 3
 MAXIMUM_RECLAIM_DUTY_CYCLE = 0.1
 """A member answers nothing while it is defragmented, and deletions must get through."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import re
+import time
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -26,11 +27,12 @@ class _Variables(msgspec.Struct):
     cmdline: list[str]
 
 
-class FsyncTotals(NamedTuple):
-    """Of one member's write-ahead log, since its start."""
-
+class MemberMetrics(NamedTuple):
     url: str
-    duration_s: float
+    fetch_s: float
+    """The time to fetch the metrics, which are about 10 kB."""
+    total_fsync_s: float
+    """Of the write-ahead log, since the member's start."""
     fsync_count: float
     is_leader: bool
 
@@ -49,18 +51,19 @@ async def read_start_times(gateway: EtcdGateway, urls: Iterable[str]) -> dict[st
     return start_times
 
 
-async def read_fsync_totals(gateway: EtcdGateway, urls: Iterable[str]) -> dict[str, FsyncTotals]:
-    """Return, by member ID in decimal, the totals of each member that answers."""
-    totals = {}
+async def read_member_metrics(gateway: EtcdGateway, urls: Iterable[str]) -> dict[str, MemberMetrics]:
+    """Return, by member ID in decimal, those of each member that answers."""
+    metrics, started_at = {}, time.monotonic()
 
-    async def read_totals(url: str) -> None:
+    async def read_metrics(url: str) -> None:
         with contextlib.suppress(EtcdError):
             if match := _FSYNC_PATTERN.search(await gateway.fetch_page(url, "metrics")):
-                member_id = str(int(match[3], 16))
-                totals[member_id] = FsyncTotals(url, float(match[1]), float(match[2]), match[4] == b"1")
+                metrics[str(int(match[3], 16))] = MemberMetrics(
+                    url, time.monotonic() - started_at, float(match[1]), float(match[2]), match[4] == b"1"
+                )
 
-    await asyncio.gather(*map(read_totals, urls))
-    return totals
+    await asyncio.gather(*map(read_metrics, urls))
+    return metrics
 
 
 async def list_plaintext_listeners(gateway: EtcdGateway, url: str) -> list[str]:

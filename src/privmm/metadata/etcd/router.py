@@ -63,7 +63,7 @@ class EtcdRouter:
         """The store's revision in the latest reply. That of a lease request may lag."""
         self.voter_ids: set[str] = set()
         self.slow_ids: set[str] = set()
-        """A minority of the voters, whose disks are far slower than a majority's. They get no writes."""
+        """A minority, whose disks or links are far slower than a majority's. They get no writes."""
         self.membership_events: set[asyncio.Event] = set()
         """Each is set when `voter_ids` and `member_urls` have been read again."""
         self._diverged_ids: set[str] = set()
@@ -251,7 +251,7 @@ class EtcdRouter:
         if header.member_id in self.diverged_ids:
             raise EtcdError(f"{url}: its database differs from the majority's")
         if header.member_id in self.slow_ids:
-            raise EtcdError(f"{url}: its disk is slow")
+            raise EtcdError(f"{url}: it is far slower than a majority")
         self.revision = header.revision
         self.errors.pop(url, None)
         return route
