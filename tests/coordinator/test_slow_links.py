@@ -123,23 +123,29 @@ async def test_chunk_request_that_makes_progress_leaves_a_slow_peer():
     assert [peer.record.name for peer in router.order_peers("b")] == ["c", "b"]
 
 
-def test_small_writes_avoid_a_slow_disk_until_its_times_expire():
-    router = ChunkRouter()
+def test_small_requests_avoid_a_slow_peer_until_its_latencies_expire(monkeypatch):
+    router, clock = ChunkRouter(), Mock(return_value=100.0)
+    monkeypatch.setattr("privmm.chunks.routing.time", Mock(monotonic=clock))
     router.set_coordinators(list(RECORDS.values()))
-    peers = [router.peers[name] for name in "abc"]
 
-    def get_order(required_count):
-        return "".join(peer.record.name for peer in router.demote_slow_writers(peers, required_count))
+    def time_request(name, size_bytes=100):
+        with router.time_request("PUT", router.peers[name], size_bytes):
+            clock.return_value += 0.6
 
-    peers[0].record_write(0.6)
+    def get_order(required_count, method="PUT"):
+        peers = router.demote_slow_peers(method, [router.peers[name] for name in "abc"], required_count)
+        return "".join(peer.record.name for peer in peers)
+
+    time_request("a")
+    time_request("a", 8 << 20)
     assert get_order(2) == "abc"
-    peers[0].record_write(0.6)
-    assert get_order(2) == "bca"
-    for _ in range(2):
-        peers[1].record_write(0.5)
+    time_request("a")
+    assert (get_order(2), get_order(2, "GET")) == ("bca", "abc")
+    time_request("b")
+    time_request("b")
     assert (get_order(1), get_order(2)) == ("cab", "abc")
-    peers[0].written_at -= 60
-    assert get_order(2) == "acb"
+    clock.return_value += 60
+    assert get_order(1) == "abc"
 
 
 @pytest.mark.parametrize("slow_name", "ab")

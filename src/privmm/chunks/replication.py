@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import math
-import time
 from collections.abc import Collection
 
 import aiohttp
@@ -91,16 +90,14 @@ class ChunkReplicator(ChunkTransfer):
         """
 
         async def write_copy(attempt: Attempt) -> None:
-            started_at = time.monotonic()
-            if attempt.peer.record.name == self.name:
-                attempt.probed_at = math.inf  # This process needs no probe.
-                await self.write_local_copy(chunk_id, frame)
-            else:
+            with self.router.time_request("PUT", attempt.peer, frame.size):
+                if attempt.peer.record.name == self.name:
+                    attempt.probed_at = math.inf  # This process needs no probe.
+                    await self.write_local_copy(chunk_id, frame)
+                    return
                 path = f"/replicas/{chunk_id}"
                 async with send_request(self.session, attempt, "PUT", path, frame.size, frame=frame):
                     pass
-            if frame.size <= SMALL_FRAME_BYTES:
-                attempt.peer.record_write(time.monotonic() - started_at)
 
         # The wait precedes the attempts, because a waiting attempt would count as a silent peer.
         limit = (
@@ -116,7 +113,7 @@ class ChunkReplicator(ChunkTransfer):
             description = f"store a chunk on {self.copy_count} coordinator{'s' * (self.copy_count > 1)}"
             missing_count = max(0, self.copy_count - len(holders))
             if frame.size <= SMALL_FRAME_BYTES and not preferred:  # Large frames must fill the disks evenly.
-                candidates = self.router.demote_slow_writers(candidates, missing_count)
+                candidates = self.router.demote_slow_peers("PUT", candidates, missing_count)
             new_holders = await self.router.run_hedged(description, candidates, write_copy, missing_count)
         return (*holders, *new_holders)
 

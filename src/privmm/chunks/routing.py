@@ -5,11 +5,12 @@ a second request would only add to the load.
 """
 
 import asyncio
+import contextlib
 import math
 import random
 import time
-from collections import Counter, deque
-from collections.abc import Callable, Collection, Coroutine, Sequence
+from collections import Counter
+from collections.abc import Callable, Collection, Coroutine, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -28,9 +29,10 @@ BUSY_HEDGE_DELAY_S = 8.0
 REQUEST_IDLE_TIMEOUT_S = 60.0
 """Without progress of the request, or of those that it waits behind at its shard."""
 SUSPICION_DURATION_S = 10.0
-MIN_SLOW_WRITE_S, SLOW_WRITE_FACTOR = 0.25, 4.0
-WRITE_TIME_LIFETIME_S = 30.0
-"""A peer that was slow then gets one write, which shows whether it has been repaired."""
+MIN_SLOW_LATENCY_S, SLOW_LATENCY_FACTOR = 0.25, 4.0
+LATENCY_LIFETIME_S = 30.0
+"""A peer that was slow then gets one request, which shows whether it has been repaired."""
+_NO_LATENCIES = (0.0, 0.0, 0.0)
 _CHECK_INTERVAL_S = 0.2
 _generator = random.SystemRandom()
 
@@ -53,13 +55,6 @@ class Peer:
     """When any request to the peer last made progress, or a probe was answered."""
     request_count: int = field(default_factory=lambda: _generator.randrange(1 << 16))
     small_frame_shard: int = field(default_factory=lambda: _generator.randrange(1 << 16))
-    write_times_s: deque[float] = field(default_factory=lambda: deque([0.0, 0.0], 2))
-    """Of its last small frames."""
-    written_at: float = -math.inf
-
-    def record_write(self, duration_s: float) -> None:
-        self.write_times_s.append(duration_s)
-        self.written_at = time.monotonic()
 
     def choose_url(self, path: str, size_bytes: int) -> URL:
         """Spread large frames over the shards. Small frames stay on one, to reuse its connection."""
@@ -109,6 +104,8 @@ class ChunkRouter:
         self.peers: dict[str, Peer] = {}
         self.slow_peers: Collection[str] = ()
         """Those whose own link is the limit. They are the last choice, and their requests are hedged."""
+        self._latencies: dict[tuple[str, str], tuple[float, float, float]] = {}
+        """By method and coordinator: the durations of its last two small requests, and when they expire."""
         self.blocked_requests: set[object] = set()
         """Those that have no candidate left, and cannot succeed without an overdue attempt."""
         self.set_coordinators([])
@@ -132,15 +129,24 @@ class ChunkRouter:
             ),
         )
 
-    def demote_slow_writers(self, peers: Sequence[Peer], required_count: int) -> list[Peer]:
-        """Move those to the end whose last small writes took far longer than `required_count` others'."""
-        min_written_at = time.monotonic() - WRITE_TIME_LIFETIME_S
-        times_s = [min(peer.write_times_s) if peer.written_at > min_written_at else 0.0 for peer in peers]
+    def demote_slow_peers(self, method: str, peers: Sequence[Peer], required_count: int = 1) -> list[Peer]:
+        """Move those to the end whose last small requests took far longer than `required_count` others'."""
+        samples = (self._latencies.get((method, peer.record.name), _NO_LATENCIES) for peer in peers)
+        times_s = [min(durations_s) * (time.monotonic() < expires_at) for *durations_s, expires_at in samples]
         usual_s = max(sorted(times_s)[:required_count], default=0.0)
-        limit_s = max(MIN_SLOW_WRITE_S, SLOW_WRITE_FACTOR * usual_s)
-        return [
-            peers[index] for index in sorted(range(len(peers)), key=lambda index: times_s[index] > limit_s)
-        ]
+        limit_s = max(MIN_SLOW_LATENCY_S, SLOW_LATENCY_FACTOR * usual_s)
+        return [peers[index] for index in sorted(range(len(peers)), key=lambda i: times_s[i] > limit_s)]
+
+    @contextlib.contextmanager
+    def time_request(self, method: str, peer: Peer, size_bytes: int) -> Iterator[None]:
+        """A request that fails or loses to its hedge counts too, with the time that it has taken."""
+        key, started_at = (method, peer.record.name), time.monotonic()
+        try:
+            yield
+        finally:
+            if size_bytes <= SMALL_FRAME_BYTES:
+                previous_s, now = self._latencies.get(key, _NO_LATENCIES)[1], time.monotonic()
+                self._latencies[key] = previous_s, now - started_at, now + LATENCY_LIFETIME_S
 
     async def run_hedged(
         self,

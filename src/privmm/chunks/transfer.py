@@ -7,7 +7,7 @@ import aiohttp
 import msgspec
 import numpy as np
 
-from privmm.chunks.concurrency import FrameLimiter, map_concurrently, run_computation
+from privmm.chunks.concurrency import SMALL_FRAME_BYTES, FrameLimiter, map_concurrently, run_computation
 from privmm.chunks.format import (
     MAX_FRAME_BYTES,
     MAX_PAYLOAD_BYTES,
@@ -25,7 +25,7 @@ from privmm.chunks.format import (
     verify_frame,
 )
 from privmm.chunks.http import receive_frame, send_request
-from privmm.chunks.routing import Attempt, ChunkRouter
+from privmm.chunks.routing import Attempt, ChunkRouter, Peer
 from privmm.chunks.statistics import ChunkReceipt
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import Chunk, CoordinatorRecord
@@ -98,13 +98,14 @@ class ChunkTransfer:
 
             async def upload(attempt: Attempt) -> ChunkReceipt:
                 path = f"/uploads/{owner_id}"
-                async with send_request(
-                    self.session, attempt, "PUT", path, frame.size, query, frame, needs_peers=True
-                ) as reply:
-                    return msgspec.json.decode(await reply.read(), type=ChunkReceipt)
+                with self.router.time_request("PUT", attempt.peer, frame.size):
+                    async with send_request(
+                        self.session, attempt, "PUT", path, frame.size, query, frame, needs_peers=True
+                    ) as reply:
+                        return msgspec.json.decode(await reply.read(), type=ChunkReceipt)
 
             preferred = [name for name, peer in self.router.peers.items() if not peer.record.is_retiring]
-            candidates = self.router.order_peers(preferred)
+            candidates = self._order_candidates("PUT", preferred, frame.size)
             receipts = await self.router.run_hedged("upload a chunk", candidates, upload)
         return receipts.popitem()[1]
 
@@ -166,13 +167,19 @@ class ChunkTransfer:
 
         async def download(attempt: Attempt) -> Frame:
             path = f"/chunks/{chunk.id}"
-            async with send_request(self.session, attempt, "GET", path, size_bytes, query) as response:
-                frame = await receive_frame(response.content, size_bytes, attempt.record_progress)
+            with self.router.time_request("GET", attempt.peer, size_bytes):
+                async with send_request(self.session, attempt, "GET", path, size_bytes, query) as response:
+                    frame = await receive_frame(response.content, size_bytes, attempt.record_progress)
             verify_frame(frame, chunk.id)
             return frame
 
-        candidates = self.router.order_peers(chunk.holders)
+        candidates = self._order_candidates("GET", chunk.holders, size_bytes)
         return (await self.router.run_hedged(f"read chunk {chunk.id}", candidates, download)).popitem()[1]
+
+    def _order_candidates(self, method: str, preferred: Sequence[str], size_bytes: int) -> list[Peer]:
+        peers = self.router.order_peers(preferred)
+        count = sum(peer.record.name in preferred for peer in peers) if size_bytes <= SMALL_FRAME_BYTES else 0
+        return self.router.demote_slow_peers(method, peers[:count]) + peers[count:]
 
     async def upload_bytes(self, owner_id: str, data: bytes) -> list[Chunk]:
         """Store opaque `data` as a one-column int8 matrix."""
