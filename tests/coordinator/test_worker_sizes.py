@@ -1,12 +1,11 @@
 """Plans for fleets whose workers report different sizes of memory."""
 
-import time
-from unittest.mock import Mock
 
 import pytest
 
 from privmm.coordinator import messages
 from privmm.scheduling import events
+from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT
 from privmm.scheduling.sizing import get_task_bytes
 from tests.coordinator.leader import start_leader
 
@@ -97,23 +96,17 @@ async def test_jobs_keep_using_unresponsive_workers_if_the_others_include_a_tiny
 
 async def test_jobs_that_need_the_memory_of_a_silent_worker_block_no_other(leader, monkeypatch):
     monkeypatch.setattr("privmm.coordinator.control.jobs.job_planner.SETTLE_TIMEOUT_S", 0.0)
-    monkeypatch.setattr("privmm.coordinator.control.jobs.preemption._MAX_PREEMPTION_S", 0.01)
     leader.set_fleet(range(1, 7), {1: TINY_BYTES})
-    jobs = await leader.submit_jobs(await leader.create_inputs(SHAPE), 2)
+    jobs = await leader.submit_jobs(await leader.create_inputs(SHAPE), MAX_RUNNING_JOB_COUNT)
     specs = [await leader.wait_for_start(job.run_id) for job in jobs]
     leader.set_fleet(range(1, 7), {1: TINY_BYTES}, unresponsive_points=range(4, 7))
-    later_spec = await leader.start_job(await leader.create_inputs((1, 1, 1)))
-    leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, specs[0].run, 3))
-    assert all(events.StopJob(job.run_id) in leader.commands for job in jobs)
-    for spec in specs:
+    [later_job] = await leader.submit_jobs(await leader.create_inputs(SHAPE))
+    leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, specs[-1].run, 3))
+    assert "add large workers" in leader.dispatcher.get_telemetry().delay_causes[jobs[-1].run_id]
+    later_spec = await leader.wait_for_start(later_job.run_id)
+    for spec in specs[1:]:
         next_spec = await leader.wait_for_start(spec.run.run_id, 1)
         assert next_spec.run == spec.run and next_spec.group > later_spec.group
-    clock, run, started_at, preemption_times = Mock(), specs[0].run, time.monotonic(), []
-    monkeypatch.setattr("privmm.coordinator.control.jobs.preemption.time", clock)
-    for elapsed_s in range(50, 1000, 50):
-        clock.monotonic.return_value = started_at + elapsed_s
-        leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, run, 3))
-        if leader.commands.count(events.StopJob(run.run_id)) > 1 + len(preemption_times):
-            preemption_times.append(elapsed_s)
-            await leader.wait_for_start(run.run_id, 1 + len(preemption_times))
-    assert preemption_times == [50, 150, 350, 700]
+        leader.dispatcher.receive_report(messages.PlanStalled(leader.epoch, spec.run, 3))
+    stop_counts = [leader.commands.count(events.StopJob(job.run_id)) for job in jobs]
+    assert stop_counts == [0] + [1] * (len(jobs) - 1)  # A worker that is only slow finishes the first.

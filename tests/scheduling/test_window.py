@@ -217,7 +217,7 @@ def finish_later_job(harness, name):
 
 @pytest.mark.parametrize("shard_memory_bytes", [1 << 30, 16 * FOUR_CELL_MEMORY_BYTES])
 @pytest.mark.parametrize("delay_s", [0.0, 40.0])
-def test_job_that_needs_a_silent_worker_keeps_its_cells_and_blocks_no_later_job(shard_memory_bytes, delay_s):
+def test_job_that_needs_a_silent_worker_keeps_a_cell_and_blocks_no_later_job(shard_memory_bytes, delay_s):
     harness = start_job_with_silent_worker(shard_memory_bytes)
     stalled_ids, window = list(harness.cell_ids), harness.scheduler.window
     harness.advance(delay_s)
@@ -225,7 +225,7 @@ def test_job_that_needs_a_silent_worker_keeps_its_cells_and_blocks_no_later_job(
         harness.add_job(f"later{index}", inner=100, group=(1 + index,), reused="ab")
         harness.advance(0.0 if index else 40.0 - delay_s)
         finish_later_job(harness, f"later{index}")
-    assert list(window.cells) == stalled_ids
+    assert next(iter(window.cells)) == stalled_ids[0]
     harness.deliver_pieces(["w0"])
     assert window.cells[stalled_ids[0]] not in window.incomplete
 
@@ -238,9 +238,6 @@ def test_job_that_starts_together_with_a_stalled_one_is_not_blocked():
     finish_later_job(harness, "later")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/memory_preemption_blocks_later_jobs.md"
-)
 def test_stalled_job_that_fills_a_shard_blocks_no_later_job():
     """The later job's cell exceeds a tenth of the shard's memory for cells."""
     harness = start_job_with_silent_worker(FOUR_CELL_MEMORY_BYTES)
@@ -251,3 +248,14 @@ def test_stalled_job_that_fills_a_shard_blocks_no_later_job():
     if window.jobs["later"].pending:
         pytest.fail("the later job has no open cell")
     finish_later_job(harness, "later")
+
+
+def test_job_behind_a_stalled_one_is_reported_if_it_needs_the_silent_worker_too():
+    """It gets no cell, so only that report can bring it a plan for the smaller workers."""
+    harness = start_job_with_silent_worker()
+    run_ids = set()
+    harness.report_stall = lambda run, _: run_ids.add(run.run_id)
+    harness.add_job("later", group=(1,), reused="ab")
+    harness.advance(40.0)
+    harness.advance(1.0)
+    assert "later" in run_ids

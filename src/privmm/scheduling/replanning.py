@@ -73,7 +73,7 @@ class PlanReviewer:
         self._review_at = now + tuning.MAX_CHECK_INTERVAL_S
         fleet, jobs = self._fleet, self._window.jobs.values()
         responsive_count = fleet.count_points(fleet.usable - fleet.unresponsive)
-        outdated = [job for job in jobs if fleet.unresponsive and job.recovery_threshold > responsive_count]
+        outdated = [job for job in jobs if fleet.unresponsive and self._window.is_stalled(job)]
         max_refused_count = tuning.MAX_REFUSED_FRACTION * len(fleet.usable)
         # Where the coordinators are the limit, more workers would gain nothing.
         exclusive = [

@@ -12,7 +12,7 @@ from privmm.protocol.commands import Outbox
 from privmm.protocol.counters import Counters
 from privmm.scheduling import invariants
 from privmm.scheduling.deadlines import Deadlines
-from privmm.scheduling.events import Event, ShardBacklogChanged
+from privmm.scheduling.events import Event, ReleaseBlock, ShardBacklogChanged
 from privmm.scheduling.fleet import Fleet
 from privmm.scheduling.handlers import EventHandlers
 from privmm.scheduling.peer_roles import PeerRoles
@@ -69,6 +69,9 @@ class Scheduler:
         self.window.speeds.update_speeds(now)
         if self.window.may_open:
             stalled_jobs = self.window.stalled_jobs
+            for block in self.window.update_stalled_jobs():
+                self.handle_event(ReleaseBlock(block.id, is_lost=True), now)
+                block.job.avoided_coordinator = None  # Its shard is not at fault.
             self.window.open_cells()
             self._prefetcher.reset_lookahead(is_forced=self.window.stalled_jobs != stalled_jobs)
         resume_at = self._shares.resume_workers(now)

@@ -33,7 +33,7 @@ class Window:
         self._partial_blocks: dict[Block, None] = {}
         """Those with inner parts that have yet to open."""
         self.stalled_jobs: set[Job] = set()
-        """Those that need the memory of unresponsive workers. Their cells count toward a separate limit."""
+        """Those that need the memory of unresponsive workers. They keep one block between them."""
         self.jobs: dict[str, Job] = {}
         """By run ID."""
         self.blocks: dict[int, Block] = {}
@@ -90,10 +90,7 @@ class Window:
         if not self._fleet.usable:
             return
         max_count = count_window_cells(len(self._fleet.live_shards))
-        stalled_jobs = self.stalled_jobs = self._find_stalled_jobs()
-        class_counts = Counter(
-            (cell.task.size_class, cell.job in stalled_jobs) for cell in self.cells.values()
-        )
+        class_counts = Counter(cell.task.size_class for cell in self.cells.values())
         for partial_block in list(self._partial_blocks):
             self._open_parts(partial_block, max_count, class_counts)
         queue = sorted((job.get_priority(job.pending[-1]), job) for job in self.jobs.values() if job.pending)
@@ -101,7 +98,8 @@ class Window:
 
         def may_open_block(job: Job) -> bool:
             return (
-                class_counts[job.spec.size_class, job in stalled_jobs] < max_count
+                class_counts[job.spec.size_class] < max_count
+                and job not in self.stalled_jobs
                 and not self._awaits_consumer(job, consumer_count)
                 and self._roles.may_open_cell(job, *self.get_block_shares(job, job.pending[-1], 0))
             )
@@ -111,10 +109,7 @@ class Window:
                 heapq.heappop(queue)
                 continue
             if not (shard := self._choose_shard(job)):
-                if job not in stalled_jobs:
-                    return
-                queue = sorted(item for item in queue if item[1] not in stalled_jobs)
-                continue
+                return
             if job.is_remote_shard(shard) and (local_choice := self._find_local_block(job, may_open_block)):
                 job, shard = local_choice
                 queue = sorted(item for item in queue if item[1] is not job)
@@ -186,22 +181,18 @@ class Window:
             block.job.avoided_coordinator = block.shard.coordinator
         self.may_open = True
 
-    def _find_stalled_jobs(self) -> set[Job]:
-        """Return none unless one has a cell open: only a task shows whether their workers answer again."""
-        if self._fleet.unresponsive and any(map(self._is_stalled, {cell.job for cell in self.incomplete})):
-            return set(filter(self._is_stalled, self.jobs.values()))
-        return set()
+    def update_stalled_jobs(self) -> list[Block]:
+        """Return the blocks that they must give up. The first stays: its tasks show when the workers answer."""
+        cells = self.incomplete if self._fleet.unresponsive else ()
+        blocks = {cell.block: None for cell in cells if cell.block and self.is_stalled(cell.job)}
+        self.stalled_jobs = set(filter(self.is_stalled, self.jobs.values())) if blocks else set()
+        return list(blocks)[1:] if len(self.stalled_jobs) < len(self.jobs) else []
 
-    def _is_stalled(self, job: Job) -> bool:
-        """Whether R workers answer, but fewer of those have the memory for the shares of `job`."""
+    def is_stalled(self, job: Job) -> bool:
+        """Whether fewer than R of the workers that answer have the memory for the shares of `job`."""
         fleet, (a, b) = self._fleet, self.get_block_shares(job, 0, 0)
         fitting = fleet.find_fitting_workers(a.spec.resident_bytes + b.spec.resident_bytes)
-        responsive = fleet.usable - fleet.unresponsive
-        return (
-            fleet.count_points(fitting & responsive)
-            < job.recovery_threshold
-            <= fleet.count_points(responsive)
-        )
+        return fleet.count_points(fitting & fleet.usable - fleet.unresponsive) < job.recovery_threshold
 
     def _awaits_consumer(self, job: Job, consumer_count: int) -> bool:
         """A consumer reads whole rows in order, so a lost block and the rest of a row ignore its quota."""
@@ -272,13 +263,13 @@ class Window:
         block = Block(next(self._ids), job, job.pending.pop(), shard, size_bytes)
         self.blocks[block.id] = job.blocks[block.index] = block
         job.last_opened_index = max(job.last_opened_index, block.index)
-        if self._fleet.unresponsive and not self.stalled_jobs and self._is_stalled(job):
+        if self._fleet.unresponsive and not self.stalled_jobs and self.is_stalled(job):
             self.may_open = True  # The next pass finds `stalled_jobs`.
         self._partial_blocks[block] = None
         self._reserve_block(block, 1)
         return block
 
-    def _open_parts(self, block: Block, max_count: int, class_counts: Counter[tuple[int, bool]]) -> None:
+    def _open_parts(self, block: Block, max_count: int, class_counts: Counter[int]) -> None:
         spec = block.job.spec
         while block.opened_part_count < spec.layout.a.part_count:
             a, b = self.get_block_shares(block.job, block.index, block.opened_part_count)
@@ -289,7 +280,7 @@ class Window:
             ):
                 return
             self._open_cell(block)
-            class_counts[spec.size_class, block.job in self.stalled_jobs] += 1
+            class_counts[spec.size_class] += 1
         del self._partial_blocks[block]
 
     def _create_cell(self, job: Job, block_index: int, part_index: int) -> Cell:

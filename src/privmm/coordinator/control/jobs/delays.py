@@ -9,7 +9,6 @@ from privmm.metadata.records import JobRecord
 class DelayCause(enum.Enum):
     TOO_FEW_WORKERS = enum.auto()
     TOO_FEW_ANSWERS = enum.auto()
-    TOO_FEW_LARGE_WORKERS = enum.auto()
     WORKERS_DISCONNECTED = enum.auto()
     NO_FEASIBLE_PLAN = enum.auto()
     PLAN_FAILED = enum.auto()
@@ -20,7 +19,7 @@ class DelayCause(enum.Enum):
     LOST_ACCESS_CHANGES = enum.auto()
 
 
-_SHORTAGES = (DelayCause.TOO_FEW_WORKERS, DelayCause.TOO_FEW_ANSWERS, DelayCause.TOO_FEW_LARGE_WORKERS)
+_SHORTAGES = (DelayCause.TOO_FEW_WORKERS, DelayCause.TOO_FEW_ANSWERS)
 
 
 class Delay(NamedTuple):

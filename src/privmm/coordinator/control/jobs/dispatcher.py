@@ -300,7 +300,8 @@ class Dispatcher:
             job.worker_limit = responsive_count
             self._table.requeue_job(job)
         else:
-            if worker_count >= min_count:
+            job.lacks_large_workers = worker_count >= min_count
+            if job.lacks_large_workers:
                 self._preemptor.handle_memory_stall(job)
             self._starter.space.blocked.stalled_jobs.add(job)
             self._preemptor.handle_stall(min(worker_count, min_count - 1))
@@ -365,6 +366,8 @@ class Dispatcher:
         )
 
     def _describe_stall(self, job: ActiveJob) -> str:
+        if job.lacks_large_workers:
+            return "too few answers from the workers that have the memory for the job: add large workers"
         return f"too few honest answers: {self._describe_fleet(job)}; add workers"
 
     def _find_delay(self, job: ActiveJob) -> Delay | None:

@@ -54,9 +54,8 @@ class ActiveJob:
     retry_delay_s: float = 0.0
     restored_at: float = -math.inf
     """When it last got its own priority back, although it was failing."""
-    preemptible_at: float = -math.inf
-    preemption_count: int = 0
-    """How often it gave up its cells because only silent workers have the memory for them."""
+    lacks_large_workers: bool = False
+    """Whether, at its last stall, enough workers answered, but too few of those with the memory for it."""
     progress_at_retry: tuple[int, int] | None = None
     """The stored entries and the delivered rows when a shard last gave up its plan."""
     is_failing: bool = False

@@ -6,7 +6,6 @@ import math
 import sys
 import time
 
-from privmm.coordinator.control.jobs.delays import Delay, DelayCause
 from privmm.coordinator.control.jobs.job_planner import JobPlanner
 from privmm.coordinator.control.jobs.job_table import ActiveJob, JobTable
 
@@ -18,9 +17,6 @@ _MAX_PREEMPTION_S = 10.0
 _TIMEOUT_LIFETIME_S = 600.0
 """The timeout starts again after this long without a stall or a preemption."""
 _MAX_EXAMINED_JOB_COUNT = 512
-_MEMORY_PREEMPTION_INTERVAL_S = 40.0
-"""Between the first two preemptions of a job that needs the memory of silent workers. It then doubles,
-because they may only be slow."""
 
 
 class Preemptor:
@@ -65,22 +61,17 @@ class Preemptor:
                 table.requeue_job(job)  # The starter holds it.
 
     def handle_memory_stall(self, stalled: ActiveJob) -> None:
-        """`stalled` fits only with silent workers. It keeps its plan, so that they can answer again."""
-        table, plan, now = self._table, stalled.record.plan, time.monotonic()
-        if not plan or now < stalled.preemptible_at:
-            return
-        jobs = {
-            job for job in table.started.values() if job.record.plan and job.record.plan.layout == plan.layout
-        }
-        if any(not job.is_failing and job not in jobs for job in table.jobs.values()):
-            for job in (job for job in jobs if now >= job.preemptible_at):
-                job.preemptible_at = now + _MEMORY_PREEMPTION_INTERVAL_S * 2**job.preemption_count
-                job.is_failing, job.preemption_count = True, job.preemption_count + 1
+        """`stalled` fits only with silent workers. Move the jobs with its layout out of their lanes.
+
+        The first keeps running, because those workers may only be slow. The scheduler lets other jobs pass it.
+        """
+        table, layout = self._table, stalled.record.plan and stalled.record.plan.layout
+        jobs = [job for job in table.started.values() if job.record.plan and job.record.plan.layout == layout]
+        for job in sorted(jobs, key=lambda job: table.queue.get_position(job.record.run_id))[1:]:
+            if not job.is_failing:
+                job.is_failing = True
                 table.queue.mark_retried(job.record.run_id, is_repeated=True)
-                description = (
-                    "too few of the workers with enough memory for the job answer: add large workers"
-                )
-                table.delay_job(job, Delay(DelayCause.TOO_FEW_LARGE_WORKERS, description), _MAX_PREEMPTION_S)
+                table.requeue_job(job)
 
     def end_preemption(self) -> None:
         """Only a further attempt shows whether silent workers answer again."""
