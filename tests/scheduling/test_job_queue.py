@@ -270,3 +270,10 @@ def test_express_grid_runs_few_jobs_at_once_only_while_another_client_competes()
         for name in names:
             queue.remove_job(name)
     assert counts[0] <= MAX_RUNNING_JOB_COUNT / 8 and max(counts) == MAX_RUNNING_JOB_COUNT
+
+
+def test_concurrent_requests_of_a_busy_client_all_start_beside_many_other_clients():
+    queue = JobQueue()
+    for index, client in enumerate(["busy"] * 20 + list(map(str, range(40)))):
+        queue.add_job(str(index), TINY, ("a", "b"), index, None, client_name=client, is_bulk=False)
+    assert len(start_jobs(queue)) == 60

@@ -22,6 +22,8 @@ of a cohort and some of the next. It is also the most jobs of a quantum."""
 _MIN_EXPRESS_JOB_COUNT, _ENDS_PER_EXPRESS_JOB = 4, 8
 """An express job spends its time in the coordinators' queues, which know no priority. So whenever clients
 compete, each lane may run only the first number, and one more after each so many jobs have ended."""
+_MAX_REQUEST_COUNT = 1024
+"""Of a size class. It replaces MAX_RUNNING_JOB_COUNT in that division for the first job of a request."""
 _JOB_OVERHEAD_S = 0.005
 """The coordinators' time for any job, which a plan's estimate omits."""
 _NOT_DUE = 1 << 62
@@ -98,8 +100,11 @@ class _SizeClass:
     """`max_finish_s`, less the remaining cost of the quantum that was served last."""
     max_running_count: float = MAX_RUNNING_JOB_COUNT
 
-    def get_lane_limit(self) -> int:
-        return math.ceil(min(self.max_running_count, MAX_RUNNING_JOB_COUNT / max(1, len(self.flows))))
+    def get_lane_limit(self, is_bulk: bool) -> int:
+        """Separate requests are paced by their own round trips, so a low limit would only add a bottleneck."""
+        max_count = self.max_running_count if is_bulk else MAX_RUNNING_JOB_COUNT
+        total_count = MAX_RUNNING_JOB_COUNT if is_bulk else _MAX_REQUEST_COUNT
+        return math.ceil(min(max_count, MAX_RUNNING_JOB_COUNT, total_count / max(1, len(self.flows))))
 
 
 class _Lane(NamedTuple):
@@ -116,6 +121,8 @@ class _Entry:
     lane: _Lane
     matrix_id: str
     turn: _Turn
+    is_bulk: bool
+    """Whether it follows another job of its request."""
     is_running: bool = False
     is_reserved: bool = False
     retry_level: int = 0
@@ -152,6 +159,7 @@ class JobQueue:
         consumer_id: Hashable,
         groups_by_b: bool = False,
         client_name: str = "",
+        is_bulk: bool = True,
     ) -> None:
         matrix_id, size_class = input_ids[groups_by_b or shape[0] < shape[2]], get_size_class(shape)
         flow = self._classes[size_class].flows.setdefault(client_name, _Flow())
@@ -165,7 +173,9 @@ class JobQueue:
             turn.closing_index = turn.job_count
         position = Position(size_class, _NOT_DUE, turn.sequence, turn.job_count)
         turn.job_count += 1
-        self._entries[run_id] = _Entry(position, _Lane(size_class, client_name, consumer_id), matrix_id, turn)
+        self._entries[run_id] = _Entry(
+            position, _Lane(size_class, client_name, consumer_id), matrix_id, turn, is_bulk
+        )
         self.set_running(run_id, False)
 
     def remove_job(self, run_id: str) -> None:
@@ -247,10 +257,10 @@ class JobQueue:
     def iterate_startable_jobs(self, is_lane_ready: Callable[[str], bool]) -> Iterator[str]:
         """Suspend and yield the first jobs of each lane that has room. `is_lane_ready` gets its first job."""
         for lane, heap in sorted(self._heaps.items(), key=lambda item: item[1][0]):
-            while heap and self._running_counts[lane] < self._classes[lane.size_class].get_lane_limit():
+            while heap:
                 position, run_id = heap[0]
                 is_current = self._is_waiting_at(position, run_id)
-                if is_current and not is_lane_ready(run_id):
+                if is_current and not (self._has_room(self._entries[run_id]) and is_lane_ready(run_id)):
                     break
                 heapq.heappop(heap)
                 if not heap:
@@ -258,6 +268,10 @@ class JobQueue:
                 if is_current:
                     self._entries[run_id].is_waiting = False
                     yield run_id
+
+    def _has_room(self, entry: _Entry) -> bool:
+        max_count = self._classes[entry.lane.size_class].get_lane_limit(entry.is_bulk)
+        return self._running_counts[entry.lane] < max_count
 
     def _is_waiting_at(self, position: Position, run_id: str) -> bool:
         entry = self._entries.get(run_id)

@@ -72,7 +72,8 @@ class VersionChecker:
 
         A mirror that merely lags records nothing: its transaction conflicts, and is built again.
         """
-        for version in filter(None, map(self._decode_version, texts)):
+        current_text = self.encode_current_version()
+        for version in filter(None, (self._decode_version(text) for text in texts if text != current_text)):
             build, trial = partial(_record_loss, version, actor), Transaction(self._catalog)
             build(trial)
             if trial.writes:

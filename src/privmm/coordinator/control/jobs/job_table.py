@@ -104,6 +104,7 @@ class JobTable:
             record.consumer_id,
             groups_by_b,
             record.client_name,
+            is_bulk=record.request_index > 0,
         )
         self.may_start.set()
         return job
