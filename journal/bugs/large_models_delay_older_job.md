@@ -9,3 +9,5 @@
 **Fix.** None was tried.
 
 **Test.** `test_large_jobs_between_small_ones_*` in `tests/scheduling/test_job_queue.py`, a strict xfail.
+
+**Later.** Fixed by [fair queuing and its companion changes](../fair-queuing.md).

@@ -18,3 +18,5 @@ A later job also still waits behind an older one whose slow worker keeps answeri
 
 **Test.** `test_job_that_needs_a_silent_worker_*` and `test_job_that_starts_together_*` in `tests/scheduling/test_window.py`. They replace the xfail, which demanded a preemption for each later job, and so would have starved a slow one.
 `test_stalled_job_that_fills_a_shard_blocks_no_later_job` is a strict xfail for a shard whose memory is full.
+
+**Later.** Fixed by [fair queuing and its companion changes](../fair-queuing.md).

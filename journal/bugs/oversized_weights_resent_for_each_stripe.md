@@ -23,3 +23,5 @@ with workers of 16 MiB, the first product sent 291 MB against an estimate of 145
 
 **Tests.** In `tests/client/test_estimates.py`: `test_estimate_counts_resent_shares`, and
 `test_oversized_weights_are_not_resent_for_each_stripe`, which is expected to fail.
+
+**Later.** Fixed by [fair queuing and its companion changes](../fair-queuing.md).

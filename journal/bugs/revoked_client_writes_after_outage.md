@@ -15,3 +15,5 @@ its commit. Comparing the revocation in each transaction was rejected: about 20 
 **Cost.** One more linearizable read for each writing request. Concurrent requests share it.
 
 **Test.** `tests/api/test_stale_revocations.py`.
+
+**Later.** The five routes of a small job [compare the revocation in their transactions](../fair-queuing.md#idle-latency) instead.

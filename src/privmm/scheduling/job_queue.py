@@ -101,7 +101,7 @@ class _SizeClass:
     max_running_count: float = MAX_RUNNING_JOB_COUNT
 
     def get_lane_limit(self, is_bulk: bool) -> int:
-        """Separate requests are paced by their own round trips, so a low limit would only add a bottleneck."""
+        """Separate requests are paced by their own round trips, so a low limit would be a bottleneck."""
         max_count = self.max_running_count if is_bulk else MAX_RUNNING_JOB_COUNT
         total_count = MAX_RUNNING_JOB_COUNT if is_bulk else _MAX_REQUEST_COUNT
         return math.ceil(min(max_count, MAX_RUNNING_JOB_COUNT, total_count / max(1, len(self.flows))))

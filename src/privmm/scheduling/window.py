@@ -182,7 +182,7 @@ class Window:
         self.may_open = True
 
     def update_stalled_jobs(self) -> list[Block]:
-        """Return the blocks that they must give up. The first stays: its tasks show when the workers answer."""
+        """Return the blocks that they must close. The first stays, to show when the workers answer."""
         cells = self.incomplete if self._fleet.unresponsive else ()
         blocks = {cell.block: None for cell in cells if cell.block and self.is_stalled(cell.job)}
         self.stalled_jobs = set(filter(self.is_stalled, self.jobs.values())) if blocks else set()

@@ -63,7 +63,7 @@ class Preemptor:
     def handle_memory_stall(self, stalled: ActiveJob) -> None:
         """`stalled` fits only with silent workers. Move the jobs with its layout out of their lanes.
 
-        The first keeps running, because those workers may only be slow. The scheduler lets other jobs pass it.
+        The first keeps running, because those workers may only be slow. Other jobs pass it.
         """
         table, layout = self._table, stalled.record.plan and stalled.record.plan.layout
         jobs = [job for job in table.started.values() if job.record.plan and job.record.plan.layout == layout]
