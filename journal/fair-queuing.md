@@ -32,7 +32,7 @@ Order alone was not enough, because the event loops and etcd serve first come, f
 
 **A failure.** Those runs also showed less throughput in closed loops: 43, 29 and 15 jobs a second with 256 threads, against 48, 34 and 20. The limit also applied to a busy client's separate
 requests, and became the bottleneck. Now only the later jobs of one request have it. With 64 threads on four cores, that gave 15.5 against the release's 16.4, where it had been 10.9 against 13.8.
-The main processes took 59 ms of CPU a job in both versions. Their profile is flat. The burst was measured again after this change only on four cores.
+The main processes took 59 ms of CPU a job in both versions. Their profile is flat. The burst then gave 1.69, in one run on four cores.
 
 ## Idle latency
 
