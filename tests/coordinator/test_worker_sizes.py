@@ -1,6 +1,5 @@
 """Plans for fleets whose workers report different sizes of memory."""
 
-
 import pytest
 
 from privmm.coordinator import messages
