@@ -84,6 +84,7 @@ def test_missing_label_is_refused(store_cells, name):
         (CELLS, {"long": ["patient", "item", "value"]}, "no column 'item'"),
         (CELLS, {"long": "patient,value,code"}, "'code' does not have a numeric type"),
         (CELLS, {**LONG, "id_column": "patient"}, "remove id_column"),
+        (CELLS.astype({"patient": float}), LONG, "floats in 'patient'"),
         (np.eye(3), LONG, "long is for tables"),
     ],
 )

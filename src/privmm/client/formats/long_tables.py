@@ -15,7 +15,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from privmm.client.formats.names import check_text_ids, format_label
+from privmm.client.formats.names import check_text_ids
 from privmm.client.formats.options import ReadSettings, convert_to_list
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
 from privmm.client.formats.spools import Spool, SpooledArray
@@ -24,12 +24,6 @@ from privmm.errors import InvalidInputError
 
 _RUN_CELL_COUNT = 1 << 21
 _INTEGER_PATTERN = re.compile(r"-?[0-9]{1,30}")
-
-
-class _Labels(NamedTuple):
-    names: list[str]
-    indexes: dict[object, int]
-    """By the label as its file stores it."""
 
 
 class _Run(NamedTuple):
@@ -68,7 +62,7 @@ class LongTable:
         self._rows, self._columns, self._cell_count = cache["labels"]
 
     def create_reader(self) -> MatrixReader:
-        row_ids, names = list(self._rows.names), list(self._columns.names)
+        row_ids, names = list(self._rows), list(self._columns)
         self._reader = MatrixReader(
             self._description, len(row_ids), len(names), self._dtype_bits, self._read_blocks, names, row_ids
         )
@@ -79,60 +73,75 @@ class LongTable:
         return self._reader
 
     def _read_cells(self, converter: ValueConverter) -> Iterator[tuple[list[Any], IntegerBlock]]:
-        """Yield the dictionary-encoded row IDs and codes, and the values."""
+        """Yield the dictionary-encoded row IDs and codes, and the values, of each run."""
+        labels, values = list[list[Any]](), list[IntegerBlock]()
+
+        def encode_run() -> tuple[list[Any], IntegerBlock]:
+            columns = [pc.dictionary_encode(pa.concat_arrays(parts)) for parts in zip(*labels, strict=True)]
+            return columns, np.concatenate(values)
+
         with ExitStack() as resources:
             cells = self._open_cells(self._options, resources)
             cells.fill_value = self._options.get("fill_missing")  # type: ignore[assignment]
-            for block in resources.enter_context(closing(cells.read_blocks(converter, _RUN_CELL_COUNT))):
-                if len(block):
-                    labels = cells.pop_labels()
-                    yield [_encode_labels(labels[name]) for name in self._label_names], block[:, 0]
+            blocks = resources.enter_context(closing(cells.read_blocks(converter, _RUN_CELL_COUNT)))
+            first_row = run_start = 0
+            for block in filter(len, blocks):
+                columns = cells.pop_labels()
+                labels.append(
+                    [self._format_labels(name, columns[name], first_row) for name in self._label_names]
+                )
+                values.append(block[:, 0])
+                if (first_row := first_row + len(block)) - run_start >= _RUN_CELL_COUNT:
+                    yield encode_run()
+                    labels, values, run_start = [], [], first_row
+        if values:
+            yield encode_run()
 
-    def _collect_labels(self) -> tuple[_Labels, _Labels, int]:
-        label_sets, cell_count = (set[object](), set[object]()), 0
+    def _format_labels(self, name: str, column: Any, first_row: int) -> Any:
+        column = column.dictionary_decode() if pa.types.is_dictionary(column.type) else column
+        text = column.cast(pa.large_string())
+        if (row := pc.index(pc.equal(text.fill_null(""), ""), True).as_py()) >= 0:
+            raise InvalidInputError(
+                f"{self._description}, row {first_row + row} (zero-based): missing {name!r}. "
+                "Fill it in or remove the row."
+            )
+        if pa.types.is_floating(column.type):
+            raise InvalidInputError(
+                f"{self._description} has floats in {name!r}. Convert them to integers or text."
+            )
+        return text
+
+    def _collect_labels(self) -> tuple[dict[str, int], dict[str, int], int]:
+        label_sets, cell_count = (set[str](), set[str]()), 0
         for columns, values in self._read_cells(FloatConverter()):
-            for name, column, labels in zip(self._label_names, columns, label_sets, strict=True):
-                new_labels = set(column.dictionary.to_pylist()) - labels
-                if any(label is None or label != label or not str(label).strip() for label in new_labels):
-                    raise InvalidInputError(
-                        f"{self._description} has a missing {name!r} in the rows {cell_count} to "
-                        f"{cell_count + len(values) - 1} (zero-based). Fill it in or remove the row."
-                    )
-                labels |= new_labels
+            for column, labels in zip(columns, label_sets, strict=True):
+                labels.update(column.dictionary.to_pylist())
             cell_count += len(values)
-        rows, codes = map(_sort_labels, label_sets)
-        check_text_ids(rows.names, self._label_names[0], self._options, lambda row: self._description)
+        rows, codes = map(_index_labels, label_sets)
+        check_text_ids(list(rows), self._label_names[0], self._options, lambda row: self._description)
         return rows, codes, cell_count
-
-    def _read_positions(self, converter: ValueConverter) -> Iterator[tuple[NDArray[np.int64], IntegerBlock]]:
-        error, cell_count = InvalidInputError(f"{self._description} changed while it was read."), 0
-        for (row_ids, codes), values in self._read_cells(converter):
-            try:
-                rows, columns = _find_indexes(row_ids, self._rows), _find_indexes(codes, self._columns)
-            except KeyError:
-                raise error from None
-            cell_count += len(values)
-            yield rows * self._reader.column_count + columns, values
-        if cell_count != self._cell_count:
-            raise error
 
     def _sort_runs(self, converter: ValueConverter, block_starts: Sequence[int]) -> Iterator[_Run]:
         """Cells beyond the last of `block_starts` are left out."""
-        spool, parts, cell_count = Spool(self._options.get("memory_budget")), [], 0
-        for part in itertools.chain(self._read_positions(converter), [None]):
-            if part is not None:
-                is_kept = part[0] < block_starts[-1]
-                parts.append([array[is_kept] for array in part])
-                cell_count += len(parts[-1][0])
-            if cell_count >= (1 if part is None else _RUN_CELL_COUNT):
-                positions, values = map(np.concatenate, zip(*parts, strict=True))
-                order, parts, cell_count = np.argsort(positions), [], 0
-                positions = positions[order]
-                offsets = np.searchsorted(positions, block_starts)
-                yield _Run(spool.store_array(positions), spool.store_array(values[order]), offsets)
+        spool, cell_count = Spool(self._options.get("memory_budget")), 0
+        error = InvalidInputError(f"{self._description} changed while it was read.")
+        for (row_ids, codes), values in self._read_cells(converter):
+            try:
+                positions = _find_indexes(row_ids, self._rows) * len(self._columns)
+                positions += _find_indexes(codes, self._columns)
+            except KeyError:
+                raise error from None
+            cell_count += len(values)
+            order = np.flatnonzero(positions < block_starts[-1])
+            order = order[np.argsort(positions[order])]
+            positions = positions[order]
+            offsets = np.searchsorted(positions, block_starts)
+            yield _Run(spool.store_array(positions), spool.store_array(values[order]), offsets)
+        if cell_count != self._cell_count:
+            raise error
 
     def _read_blocks(self, converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
-        row_count = len(self._rows.names[: self._reader.sample_row_count])
+        row_count = min(len(self._rows), self._reader.sample_row_count or len(self._rows))
         width = self._reader.column_count
         height = 1 + READ_SIZE_BYTES // (8 * width or 1)
         block_starts = [row * width for row in (*range(0, row_count, height), row_count)]
@@ -152,26 +161,19 @@ class LongTable:
         if len(repeated := positions[1:][positions[1:] == positions[:-1]]):
             row, column = divmod(int(repeated[0]), self._reader.column_count)
             raise InvalidInputError(
-                f"{self._description} has several rows for {self._label_names[0]} {self._rows.names[row]!r} "
-                f"and {self._label_names[1]} {self._columns.names[column]!r}. Aggregate them, or keep one."
+                f"{self._description} has several rows for {self._label_names[0]} {list(self._rows)[row]!r} "
+                f"and {self._label_names[1]} {list(self._columns)[column]!r}. Aggregate them, or keep one."
             )
 
 
-def _encode_labels(column: Any) -> Any:
-    if pa.types.is_dictionary(column.type):  # It may have unused or repeated entries.
-        column = column.dictionary_decode()
-    return pc.dictionary_encode(column, null_encoding="encode")
+def _find_indexes(column: Any, indexes: dict[str, int]) -> NDArray[np.int64]:
+    entries = np.fromiter(map(indexes.__getitem__, column.dictionary.to_pylist()), np.int64)
+    return np.asarray(entries[column.indices.to_numpy()])
 
 
-def _find_indexes(column: Any, labels: _Labels) -> NDArray[np.int64]:
-    indexes = np.fromiter(map(labels.indexes.__getitem__, column.dictionary.to_pylist()), np.int64)
-    return np.asarray(indexes[column.indices.to_numpy()])
-
-
-def _sort_labels(labels: set[object]) -> _Labels:
+def _index_labels(labels: set[str]) -> dict[str, int]:
     """Sort by value if all are integers, and otherwise as text, so the order of the rows does not matter."""
-    names = sorted(set(map(format_label, labels)))
+    names = sorted(labels)
     if all(map(_INTEGER_PATTERN.fullmatch, names)):
         names.sort(key=int)
-    indexes = {name: index for index, name in enumerate(names)}
-    return _Labels(names, {label: indexes[format_label(label)] for label in labels})
+    return {name: index for index, name in enumerate(names)}
