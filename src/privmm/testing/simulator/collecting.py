@@ -199,4 +199,4 @@ class SimulatedPieceReceiver(ShardRole):
         self, cell: CollectedCell, author: AuthorRecord, prime_index: int, payload: Any
     ) -> bool | None:
         self._shard.processor.reserve_time(payload.nbytes * (2 * _PAD_S_PER_BYTE + _HASH_S_PER_BYTE))
-        return bool(payload.content == _RIGHT)
+        return bool(payload.content == _RIGHT) if payload.content == author.part_hashes[prime_index] else None
