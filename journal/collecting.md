@@ -91,3 +91,24 @@ A staggered liar costs 1.3 s and 12 cells' results, once. The plan had feared 14
 - **Spare pieces counted as delivered.** After a withdrawal their authors were never asked again.
 
 No test was deleted. `test_piece_receiver.py` follows the receiver's new arguments.
+
+## Review
+
+A second model found no wrong product, no leak and no way to exclude an honest worker. [The rank test](peer-network.md#the-rank-of-what-colluders-receive) covers the pads.
+An honest collector would be blamed if its kernel and the shard's disagreed on whether a part is valid; they agreed on 16,500 damaged parts.
+Over 400 simulated runs whose liars drop, delay, repeat and swap their messages all ended, and excluded only liars. Every fault was in the timeouts and the resting of collectors:
+
+| attack | effect before its fix |
+|---|---|
+| One collector supplies most samples of the median that times it | It held a cell for 300 s, and was never late. |
+| A tenth accuses a collector while one honest worker is away | The honest collector was rested. |
+| After the first fix: a collector sends one frame fast, and stalls | Its honest siblings were late, and it was not. |
+| After the first fix: liars with consecutive indexes get whole cells, and pace each other | Batches of 29 and 113 s had not ended after 1,500 s. |
+
+The lesson is that a timeout must not come from those whom it times, or from a group small enough to be all liars.
+
+Twelve of 15 mutations passed collecting's tests, among them the audit's hash test, without which a collector can have any author excluded. `test_collection_rules.py` now detects
+eleven; the twelfth lets a worker harm only itself.
+
+**Left open.** Which part an audit fetches first depends on the check vectors. With two blocks a cell, a lying collector so learns a ratio of their entries in about R of 4,000 tries, and is rested for each.
+A few such ratios would let one forgery reach the end-to-end check, which has other vectors, and cost one plan.

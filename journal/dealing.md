@@ -68,3 +68,13 @@ The bytes and the pulls are computed, not measured. The fleet's tasks take over 
   It would save up to 5 trusted CPU-seconds a job, for another round trip, a second set of vectors for stragglers, and a harder proof.
 - **Fewer spares once the liars are excluded.** m = 210 would send 2.3 GB. The promise is about any tenth, at any time, so the spares stay.
 - **A limit on fallbacks.** 30 recipients that always ask for the direct path add 1.2 GB to a job's 15.
+
+## Review
+
+A second model checked the proof against the code: short and padded slices, m = 1, public sides, two workers at one point, a dealer that is also a recipient, and the
+fallback beside a dealing. It found no leak, and no way to make an honest recipient store a wrong tile. [The rank test](peer-network.md#the-rank-of-what-colluders-receive) agrees.
+
+- **Forced dealings with m = 1.** On 300 cold local workers most dealers were overdue, and m fell from 210 to 1. Each dealer then got the whole sharing, again for every few late
+  recipients: 3,472 MB and 55 s, against 42 MB for a later job of that shape. The scheduler now bounds what a forced dealing may cost. That run was not repeated.
+- Three of 13 mutations passed dealing's tests: a constant MAC nonce, and either expiry test within a tile. Each has a test now.
+- **A wrong guess:** a recipient that never reports keeps each dealing open until its timeout, which should starve the dealers' memory. In two simulated batches on 100 workers it cost no time.

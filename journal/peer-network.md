@@ -79,3 +79,26 @@ honest workers need to reconnect to the coordinators.
 
 `test_every_payload_that_a_throttled_link_queues_ends_its_transfer` now expects one transfer, not three, when the connection is lost. A
 throttled connection begins a payload only after it has delivered the frames before it, since roles choose buffers by those frames.
+
+## Review
+
+A second model, which wrote none of the peer paths, read this code and tried to break it. It found no way past the pins or the leases, and tests failed for
+each of four mutations: `serverAuth`, either pin, and a lease that never ends.
+
+- **The CPU budget belonged to a certificate.** A worker may announce another one on each of its 4 connections to each of 24 shards, and so could take
+  96% of each peer's core, by calculation. The budget now belongs to the name.
+- Discarded payloads are charged a tenth of their cost. The liars' own uplinks bound that: 30 of 400 MB/s take about 4% of each honest core. The docs now say so.
+
+### The rank of what colluders receive
+
+`tests/cluster/test_colluding_view.py` multiplies zeros, so the workers' logs are linear in the masks, z and the pads. It solves for those from T logs, recomputes every
+other share, dealer's input, subshare and MAC from them, and takes the joint rank of the secrets. It finds a z that is derived from its tile, and a pad key that is derived from its author.
+
+The same test ran once on 300 processes with T = 30 and `data_path="peers"`. Of the 75 workers that logged, 30 misbehaved in all 17 ways. Three lost their caches, and the leader was killed.
+
+| check | result |
+|---|---|
+| products | 4 of 4 exact |
+| exclusions | 9 liars, and no honest worker. Every constant liar whose part a logging collector was told to use is among them. |
+| rank | Full, over 9,412 rows in six groups: 780 masks, 2,280 z, 146 pads, and 6,206 raw rows whose secrets the logs did not determine |
+| recomputed | 164,706 subshares and 1,163 MACs. For 86,638 subshares the logs lacked T shares or inputs. |
