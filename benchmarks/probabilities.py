@@ -40,7 +40,8 @@ with privmm.LocalCluster(**json.loads(sys.argv[1])):
     sys.stdin.read()
 """
 PANDAS_PROGRAM = """
-import pathlib, numpy as np, pandas as pd
+import pathlib, numpy as np, pandas as pd, threadpoolctl
+threadpoolctl.threadpool_limits(1)  # On busy cores, BLAS threads spin for several times the useful CPU time.
 pathlib.Path("pandas").mkdir()
 for cohort in pathlib.Path("cohorts").iterdir():
     features = pd.read_parquet(cohort)
