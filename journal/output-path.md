@@ -90,6 +90,11 @@ and no gain above the noise in a short run. A long run went from 3.1 to 3.2 s to
 The constants for the client's CPU are the figures above, rounded, and 110 and 400 ns for each score as CSV and as gzip. For 3.2e8 scores the estimate was 8.7 s against 9.1 and 9.6 s as Parquet, and 11.9 against 13.3 s as a ranking.
 It leaves out about 0.2 s for each run. For 4,000 x 20,000 x 1,000 at 1.5% nonzeros it gave 1.8 s where SciPy took 1.5 s. The speed of a sparse product depends on the dense factor's size, so it is timed at about that size.
 
+## The whole path
+
+docs/performance.md has the benchmark. My first pandas script used all 32 cores, and its BLAS threads spun for 100 to 109 CPU-seconds on the busy machine, where one thread takes 44 to 61.
+That would have shown a gain that does not exist. Only 10,000 rows were run, since the machine was shared.
+
 ## Not built
 
 | Idea | Expected gain |
