@@ -21,9 +21,13 @@ which the task kernel reaches on these cores.
 | fleet: evaluate subshares | 3.8e11 | 2.5 | 166 one at a time | 6.4-12 |
 | fleet: rebuild tiles | 1.4e12 | 9.5 | 18.3 | 18.3 |
 | fleet: the same, while locating 30 liars | | | 24 | 24 |
-| fleet: pulls, at 0.22 ms each | about 70,000 | | 23 | 15 |
+| fleet: pulls, at 0.22 ms each | 150,000 | | 150 | 33 |
 
-The bytes and the pulls are computed, not measured. The fleet's tasks take over 1,000 CPU-seconds, so its stages were not tuned further.
+The bytes are computed. The pulls follow from the subshare sizes of a full-size simulation: 17 to 21 KB at first, and now 52 KB for A and 141 KB for B.
+In the first of those simulations a dealer held at most 61 MB, and a recipient 77 MB. The fleet's tasks take over 1,000 CPU-seconds, so its stages were not tuned further.
+
+A real shard spent 3.3 CPU-seconds for each GB that it sent to 30 dealers, in one job of 6,000 x 20,000 x 100 without reuse: 1.0 in TLS and the kernel, 0.5 for z and the
+dealers' inputs, 0.5 for the recipients' tiles and MACs, 0.5 for the coefficients and projections, and 0.8 for chunks, pieces and the rest. No stage is over a third.
 
 ## What each change gains by itself
 
@@ -33,7 +37,8 @@ The bytes and the pulls are computed, not measured. The fleet's tasks take over 
 | Encoding 90 recipients at a time, not 24 | 7.5 to 5.0, with the MACs. All 270 at once give 4.6, for 92 MB. Blocks of columns that fit the cache were slower: 6.4-8.0. |
 | A dealer gathers pulls, and evaluates them in one GEMM | 166 to 6-12 fleet CPU-seconds |
 | It also evaluates for those that have not pulled yet, up to 16 MB | A small dealing needs one evaluation, however its pulls are spread. The difference was within the noise of 50 processes on busy cores. |
-| A dealing takes 3/4 of its shard's part of a dealer's memory, not 1/2 | Subshares of 111 KB for A, not 74 (computed) |
+| A dealing may take 3/4 of its shard's part of a dealer's memory, and a segment is one whole dealing | Simulated: subshares of A grow from 17 to 52 KB, which is a whole stripe |
+| A dealt B is spread over 6 shards, not all 24 | Its subshares grow from 48 (computed) to 141 KB |
 | Timeouts that grow with the share's time on a link | Simulated, 40 workers on 5 MB/s with a slowed half: 360 fallbacks and 6.5 GB from the shards became none and 2.7 GB |
 
 ## Decisions
@@ -56,6 +61,7 @@ The bytes and the pulls are computed, not measured. The fleet's tasks take over 
 - **Asking the slowest tenth last.** In theory it takes 28% off the slowed dealers' load. Simulated, it gave between -13% and +15% of time, so it is not kept.
 - **Where the workers' links are the limit, dealing loses.** Each link carries 1.2 shares each way, and m + T dealers include the slowed ones: 81 s healthy and 217 s
   with a slowed half, against 24 and 36 s directly. The planner has to choose the direct path there.
+- **I assumed that dealings would be as large as the memory allows.** The scheduler cut segments by their direct bytes, so subshares were a sixth of that. Only a full-size simulation showed it.
 - **The order of the shares cost more than any stage.** On the thin uplink no piece came for 15 to 20 s, because B waited for a free shard while 60 stripes of A overtook it.
 - **A second wave costs a whole dealing.** A team of 82 that grew to 100 doubled the outbound bytes, from 0.47 to 0.94 of the product's.
 - **Two privacy tests passed without their guards**, because a second guard hid each: the network drops an unlisted peer, and a refused holder leaves its transfer. Mutating each guard found that.
@@ -63,10 +69,12 @@ The bytes and the pulls are computed, not measured. The fleet's tasks take over 
 ## Not built
 
 - **One pull for many dealings.** A pull and its reply cost 0.22 ms, which matters at the thin uplink's 10 KB subshares: about 120 of its 500 worker CPU-seconds. But dealings are sealed five times a second there,
-  and once in three seconds at full size. A batch would have to wait for seconds, and larger stripes and segments gain the same.
+  and about once a second at full size, so a batch would have to wait for seconds. A recipient's memory allows 180 KB a reply, which would save 60% of the pulls. That is the next
+  step if a message costs 0.8 ms, as it did on idle real machines.
 - **Checking a tile without encoding it.** The shard could reveal common check vectors once the recipients have their subshares, which needs about 8 products in place of 270.
   It would save up to 5 trusted CPU-seconds a job, for another round trip, a second set of vectors for stragglers, and a harder proof.
-- **Fewer spares once the liars are excluded.** m = 210 would send 2.3 GB. The promise is about any tenth, at any time, so the spares stay.
+- **Fewer spares once the liars are excluded.** m = 210 would send 2.3 GB. Spares that start at 10 and grow after a failure would send 2.1, but liars could then cause
+  a fallback of whole dealings at will. The promise is about any tenth, at any time, so the spares stay.
 - **A limit on fallbacks.** 30 recipients that always ask for the direct path add 1.2 GB to a job's 15.
 
 ## Review
@@ -78,3 +86,10 @@ fallback beside a dealing. It found no leak, and no way to make an honest recipi
   recipients: 3,472 MB and 55 s, against 42 MB for a later job of that shape. The scheduler now bounds what a forced dealing may cost. That run was not repeated.
 - Three of 13 mutations passed dealing's tests: a constant MAC nonce, and either expiry test within a tile. Each has a test now.
 - **A wrong guess:** a recipient that never reports keeps each dealing open until its timeout, which should starve the dealers' memory. In two simulated batches on 100 workers it cost no time.
+
+## Rewritten tests
+
+Each of these was wrong about the system, and its replacement asserts as much.
+
+- The tests of a worker without a peer port, and of newcomers, expected shares on workers that the job did not need. Both now leave only 2T + 1 workers.
+- The test of dealers that read nothing used dealings of one tile, which never wait for a dealer. It now uses two.
