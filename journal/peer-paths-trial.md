@@ -7,3 +7,30 @@ how do direct, dealt, and dealt and collected compare, and what limits each? One
 
 The smallest cluster that keeps each worker's load as in the night has a fifth of everything: 60 workers, T = 6, and jobs of 40,000 x 20,000 x 4,000.
 It has three coordinators of two cores, each with one `--part`, and 30 machines of four cores with two workers each.
+
+## Result
+
+One run of commit 2d0a1a9, with `data_path="peers"` and two-core workers, of which 6 lied and a changing half was slowed 3x. It had 3 cohorts and 9 models, and took 22 core-hours with its set-up.
+
+| | |
+|---|---|
+| 27 jobs, first upload to last download | 398 s, of which about 60 for the uploads |
+| Products, and excluded workers | all exact; exactly the 6 liars |
+| Code | K, P, L = 6, 2, 1, with 42 cells a job |
+| Bytes a job between coordinators and workers | 2.14 GB of shares, and 0.98 GB of results for a product of 0.96 |
+| Coordinators' CPU a job | 37 s, without the clients and the tunnel |
+| A worker's cores, and its peak memory with 2.6 GiB for shares | 0.3 to 1.2 of 2; 3.5 GiB |
+
+**The coordinators' cores were the limit throughout, and not their links.** Each carried about 135 MB/s in both directions together, where the probe had measured 310.
+Of its two cores, the shards had 0.75, the tunnel and the kernel about 0.6, the host took 0.25, and the client, the main process and etcd had most of the rest.
+The tunnel runs on the same cores as the shards, so the time of a byte on the link and its time in a shard add. The plan assumed that they overlap, and predicted 5.4 s a job for a measured 14.7.
+
+The last nine jobs needed no more shares, and took about 7 s each. That is 42 core-seconds of the trusted machines, or 210 for a full-size job, where a night of 39 minutes allows 140.
+This overstates the night in two ways:
+
+- Pads were 40% of a shard's samples in that phase. They cost in proportion to R / KL, which was 5.8 here and is about 2.5 to 3 on 300 workers.
+- Over half of the products still crossed a link, because the parts' jobs ran one after another. [Locality](locality.md) has the cause and the change.
+
+I gave the cluster back after this run, so **direct and dealt, and one-core workers, are not compared yet**. The batch was a poor choice: with B reused three times, shares took two thirds of it,
+and the direct path would have needed about 25 minutes. With coordinators this small, no run could have shown what a worker's second core gains.
+The comparison needs coordinators of four cores, as in the night, and more reuse.
