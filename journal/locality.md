@@ -29,9 +29,25 @@ The table is from `run_cells` in `tests/scheduling/test_locality.py`: the real s
 | **one window** | 0.98, 41.3 | 0.84, 57.1 | 0.57, 31.5 | 0.26, 21.8 |
 | two windows | 0.98, 41.3 | 0.84, 57.1 | 0.57, 31.7 | 0.26, 21.8 |
 
+## The order of jobs
+
+That table was misleading, because its jobs all advance together. The night's jobs ran one after another, and each has about as many blocks as the window, so the search saw one or two consumers.
+The simulator and [real machines](peer-paths-trial.md) both showed nearly no locality.
+
+A longer search would open blocks whose shares are not sent yet, since shares and early cells follow the priority order. So that order itself changed: the nth job of each part forms one group, whose jobs advance
+block by block. Each needs its B in the workers' memory, which bounds the group. The parts of a batch also queue as one client, or fair queuing would separate parts with their own credentials.
+
+Simulated with 60 workers, six parts on six coordinators, and 2 x 18 jobs of 40,000 x 20,000 x 4,000. The workers were the limit, so the time shows only that the order costs nothing:
+
+| memory for the group's Bs | GB of products a job, at both ends of a link | seconds |
+|---|---|---|
+| none: one job at a time | 1.17 | 495 |
+| **half: four jobs** | 0.06 | 480 |
+| three quarters: all six | 0 | 498 |
+
 ## On processes
 
-Three coordinators ran in their own network namespaces, each with one part of a 3 x 12 batch of 40,000 x 300 x 600, on 20 workers. Every product was checked.
+Before that change, three coordinators ran in their own network namespaces, each with one part of a 3 x 12 batch of 40,000 x 300 x 600, on 20 workers. Every product was checked.
 The kernel counted the bytes between the three namespaces, which include the uploads and their copies. For each product byte, in three alternated runs:
 
 | | bytes |

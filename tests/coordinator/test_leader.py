@@ -12,13 +12,22 @@ from msgspec.structs import replace
 
 from privmm.chunks.streams import StreamPoll
 from privmm.coding.geometry import SharingGeometry
-from privmm.config import Policy
+from privmm.config import Endpoint, Policy
 from privmm.coordinator import messages
 from privmm.coordinator.control.jobs import job_records, streams
 from privmm.coordinator.control.jobs.holders import add_holders, count_holders
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
-from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord, ResultRecord, SharingSetRecord
+from privmm.metadata.batch_records import BatchPartRecord
+from privmm.metadata.records import (
+    CoordinatorRecord,
+    ExclusionRecord,
+    JobRecord,
+    MatrixRecord,
+    ResultRecord,
+    SharingSetRecord,
+)
 from privmm.planning import planner
+from privmm.protocol.batch_api import PartProgress
 from privmm.protocol.counters import Counters
 from privmm.protocol.specs import ShareSpec
 from privmm.scheduling.job_queue import MAX_RUNNING_JOB_COUNT
@@ -206,10 +215,24 @@ async def test_deleted_sets_leave_the_index_behind_one_that_lives(leader):
 @pytest.mark.parametrize(("host", "is_local"), [("127.0.0.1", True), ("192.0.2.1", False)])
 async def test_job_names_the_coordinators_on_its_consumers_machine(leader, host, is_local):
     leader.set_fleet(POINTS, shard_memory_bytes=64 << 20)
+    other = CoordinatorRecord(name="other", endpoint=Endpoint("127.0.0.2", 1), shard_count=1)
+    await leader.catalog.transact({}, {(CoordinatorRecord, other.name): other})
     poll = StreamPoll(session_id="session", delivered_rows={}, reading_run_ids=(), local_hosts=(host,))
     await leader.dispatcher.streams.poll("consumer", poll)
     spec = await leader.start_job(await leader.create_inputs(SHAPE), consumer_id="consumer")
     assert len(spec.local_coordinators) == is_local
+
+
+async def test_parts_with_their_own_credentials_share_a_turn(leader):
+    leader.set_fleet(POINTS)
+    progress = PartProgress(ledger_id="ledger", run_id="run", sequence_number=1, state="running")
+    part = BatchPartRecord(index=0, started_at=0, updated_at=0, progress=progress, actor="first")
+    await leader.catalog.transact({}, {(BatchPartRecord, "night/0"): part})
+    inputs = await leader.create_inputs(SHAPE)
+    specs = [
+        await leader.start_job(inputs, batch_id="night", client_name=name) for name in ("first", "second")
+    ]
+    assert specs[0].group[:-1] == specs[1].group[:-1]
 
 
 async def test_absent_consumers_are_forgotten_while_the_cluster_is_busy(leader, monkeypatch):

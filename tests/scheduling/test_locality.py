@@ -1,13 +1,15 @@
 """A consumer on a coordinator's machine gets its blocks from its own shards, unless they are behind."""
 
 import heapq
+import itertools
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from typing import NamedTuple
 
 import pytest
 
 from privmm.scheduling import events
+from privmm.scheduling.job_queue import JobQueue
 from tests.scheduling.harness import Harness, build_spec
 
 COORDINATORS = ["c0", "c1", "c2", "c3"]
@@ -75,3 +77,13 @@ def test_other_shards_take_the_blocks_of_a_machine_that_is_behind(job_counts, sl
     outcome = run_cells(job_counts, slowdowns)
     assert outcome.duration_s < 1.1 * baseline.duration_s
     assert outcome.local_fraction > min_local_fraction
+
+
+@pytest.mark.parametrize(("local_job_count", "expected_sizes"), [(0, [1] * 8), (4, [4, 4]), (2, [2] * 4)])
+def test_one_job_of_each_part_advances_at_a_time(local_job_count, expected_sizes):
+    queue, groups = JobQueue(), defaultdict(list)
+    for consumer_id, index in itertools.product(COORDINATORS, range(2)):
+        run_id = f"{consumer_id}x{index}"
+        queue.add_job(run_id, (10_000, 1000, 100), ("a", run_id), consumer_id, consumer_id)
+        groups[queue.assign_group(run_id, 1.0, 1, local_job_count)].append(consumer_id)
+    assert [len(set(consumer_ids)) for consumer_ids in groups.values()] == expected_sizes

@@ -26,6 +26,7 @@ _MAX_REQUEST_COUNT = 1024
 """Of a size class. It replaces MAX_RUNNING_JOB_COUNT in that division for the first job of a request."""
 _JOB_OVERHEAD_S = 0.005
 """The coordinators' time for any job, which a plan's estimate omits."""
+_LOCAL_MEMORY_FRACTION = 0.5
 _NOT_DUE = 1 << 62
 _MAX_EXPRESS_MACS = 1 << 22
 _MAX_EXPRESS_ENTRIES = 1 << 16
@@ -51,6 +52,14 @@ def should_group_by_b(layout: Layout, a_count: int, b_count: int, fleet: FleetSu
         and a_bytes + b_count * b_bytes > fleet.worker_cache_bytes
         and a_count * a_bytes + 2 * b_bytes <= fleet.worker_memory_bytes
     )
+
+
+def count_local_jobs(layout: Layout, fleet: FleetSummary) -> int:
+    """Return how many consumers' jobs may advance together. Each needs its side b in a worker's memory."""
+    room_bytes = min(
+        _LOCAL_MEMORY_FRACTION * fleet.worker_memory_bytes, fleet.worker_cache_bytes - layout.a.resident_bytes
+    )
+    return max(1, int(room_bytes // layout.b.resident_bytes))
 
 
 class Position(NamedTuple):
@@ -80,6 +89,8 @@ class _Turn:
     stream of them keeps the turn ahead of older jobs."""
     quanta: dict[int, _Quantum] = field(default_factory=dict)
     """By job index // MAX_RUNNING_JOB_COUNT, once a job of it has a plan."""
+    consumer_job_counts: Counter[Hashable] = field(default_factory=Counter)
+    """In the order of the consumers' first jobs."""
 
 
 @dataclass
@@ -123,6 +134,8 @@ class _Entry:
     turn: _Turn
     is_bulk: bool
     """Whether it follows another job of its request."""
+    round_index: int
+    """The number of its consumer's earlier jobs in the turn."""
     is_running: bool = False
     is_reserved: bool = False
     retry_level: int = 0
@@ -173,9 +186,9 @@ class JobQueue:
             turn.closing_index = turn.job_count
         position = Position(size_class, _NOT_DUE, turn.sequence, turn.job_count)
         turn.job_count += 1
-        self._entries[run_id] = _Entry(
-            position, _Lane(size_class, client_name, consumer_id), matrix_id, turn, is_bulk
-        )
+        lane, round_index = _Lane(size_class, client_name, consumer_id), turn.consumer_job_counts[consumer_id]
+        turn.consumer_job_counts[consumer_id] += 1
+        self._entries[run_id] = _Entry(position, lane, matrix_id, turn, is_bulk, round_index)
         self.set_running(run_id, False)
 
     def remove_job(self, run_id: str) -> None:
@@ -195,10 +208,14 @@ class JobQueue:
             size_class.max_finish_s = max(size_class.max_finish_s, quantum.finish_s)
             size_class.clock_s = size_class.max_finish_s - quantum.unfinished_count * quantum.job_cost_s
 
-    def assign_group(self, run_id: str, cost_s: float, interleave_count: int) -> tuple[int, ...]:
+    def assign_group(
+        self, run_id: str, cost_s: float, interleave_count: int, local_job_count: int = 0
+    ) -> tuple[int, ...]:
         """Return the job's priority in its size class. The first job of a quantum charges it to the flow.
 
-        `cost_s` is the time of the job's plan at the measured speeds of the fleet.
+        `cost_s` is the time of the job's plan at the measured speeds of the fleet. A consumer on a
+        coordinator's machine has a `local_job_count`: so many consumers' jobs advance together, so that
+        each machine's shards have blocks of their own consumer to open.
         """
         entry = self._entries[run_id]
         turn, position = entry.turn, entry.position
@@ -211,7 +228,11 @@ class JobQueue:
             flow.finish_s = max(flow.finish_s, size_class.clock_s) + job_count * job_cost_s
             quantum = turn.quanta[entry.quantum_index] = _Quantum(flow.finish_s, job_cost_s, job_count)
         finish_us = int(1e6 * quantum.finish_s)
-        return position.due_at, finish_us, turn.sequence, position.job_index // interleave_count
+        turn_priority = position.due_at, finish_us, turn.sequence
+        if local_job_count > interleave_count:
+            consumer_index = list(turn.consumer_job_counts).index(entry.lane.consumer_id)
+            return *turn_priority, entry.round_index, consumer_index // local_job_count
+        return *turn_priority, position.job_index // interleave_count
 
     def mark_reserved(self, run_id: str) -> None:
         """Note that the job holds result space. If it stops, it waits in a lane of its own kind.

@@ -26,7 +26,7 @@ from privmm.protocol.counters import Counters
 from privmm.protocol.specs import JobSpec, Run, SegmentSpec
 from privmm.scheduling import events
 from privmm.scheduling.fleet import summarize_fleet
-from privmm.scheduling.job_queue import JobQueue
+from privmm.scheduling.job_queue import JobQueue, count_local_jobs
 from privmm.scheduling.scheduler import Scheduler
 from privmm.scheduling.sizing import MemorySizes
 from privmm.testing.simulator.clock import COMMIT_LATENCY_S, Clock
@@ -359,6 +359,8 @@ class SimulatedCluster:
             return set_id or self.sharing_sets.create_set(matrix_id, partition, holder_ids)
 
         client_link = self.clients[job.consumer_id].link if job.consumer_id else None
+        local_shards = [name for name, shard in self.shards.items() if shard.link is client_link]
+        local_job_count = count_local_jobs(layout, summary) if local_shards else 0
         return JobSpec(
             Run(
                 run_id,
@@ -371,14 +373,14 @@ class SimulatedCluster:
             ),
             layout,
             position.size_class,
-            self._queue.assign_group(run_id, choice.estimate.healthy_s, choice.interleave_count),
+            self._queue.assign_group(
+                run_id, choice.estimate.healthy_s, choice.interleave_count, local_job_count
+            ),
             choice.estimate.limit,
             a.reuse_count > 1 or layout.a in a.cached,
             b.reuse_count > 1 or layout.b in b.cached,
             active.list_unfinished_blocks(layout),
             summary.shard_bytes_per_second,
             choice.workload.paths,
-            frozenset(
-                name.partition("/")[0] for name, shard in self.shards.items() if shard.link is client_link
-            ),
+            frozenset(name.partition("/")[0] for name in local_shards),
         )

@@ -33,6 +33,7 @@ from privmm.metadata.access_records import (
     get_policy,
     has_lost_access_changes,
 )
+from privmm.metadata.batch_records import BatchPartRecord
 from privmm.metadata.records import (
     ExclusionRecord,
     JobRecord,
@@ -272,7 +273,11 @@ class Dispatcher:
             self._add_job(record)
 
     def _add_job(self, record: JobRecord) -> None:
-        job = self._table.add_job(record, self._planner.should_group_by_b(record))
+        # The parts of a batch may have several credentials. They share cohorts, so they queue as one client.
+        parts = self._catalog.get_group(BatchPartRecord, record.batch_id) if record.batch_id else {}
+        first_part = min(parts.values(), key=lambda part: part.started_at, default=None)
+        client_name = first_part.actor if first_part else record.client_name
+        job = self._table.add_job(record, self._planner.should_group_by_b(record), client_name)
         for result in job_records.list_results(self._catalog, record):
             job.add_result(result)
         job.has_disk_reservation = job.entry_count > 0

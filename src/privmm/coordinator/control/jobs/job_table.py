@@ -93,7 +93,7 @@ class JobTable:
         self.may_start = asyncio.Event()
         self.on_stop: Callable[[JobRecord], None] = lambda record: None
 
-    def add_job(self, record: JobRecord, groups_by_b: bool = False) -> ActiveJob:
+    def add_job(self, record: JobRecord, groups_by_b: bool, client_name: str) -> ActiveJob:
         job = self.jobs[record.run_id] = ActiveJob(record)
         self.consumer_job_counts[record.consumer_id] += 1
         self.queue.add_job(
@@ -103,7 +103,7 @@ class JobTable:
             record.submitted_at,
             record.consumer_id,
             groups_by_b,
-            record.client_name,
+            client_name,
             is_bulk=record.request_index > 0,
         )
         self.may_start.set()

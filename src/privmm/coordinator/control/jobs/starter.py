@@ -27,6 +27,7 @@ from privmm.metadata.records import CoordinatorRecord, JobRecord, Plan, SharingS
 from privmm.protocol.api import MAX_MANIFEST_BYTES
 from privmm.protocol.specs import JobSpec, Run
 from privmm.scheduling.events import StartJob
+from privmm.scheduling.job_queue import count_local_jobs
 
 _MIN_DEFERRAL_S, _MAX_DEFERRAL_S = 0.25, 8.0
 """A job that waits for workers with more memory is planned again after a delay that doubles."""
@@ -194,7 +195,14 @@ class JobStarter:
         job.bytes_per_piece = count_unstored_bytes(job) / max(1, job.missing_piece_count)
         job.delay, self._table.started[record.run_id] = None, job
         position = self._table.queue.get_position(record.run_id)
-        group = self._table.queue.assign_group(record.run_id, plan.cost_s, plan.interleave_count)
+        fleet, local_coordinators = (
+            self._planner.summarize_fleet(),
+            self._find_local_coordinators(consumer_id),
+        )
+        local_job_count = count_local_jobs(plan.layout, fleet) if local_coordinators else 0
+        group = self._table.queue.assign_group(
+            record.run_id, plan.cost_s, plan.interleave_count, local_job_count
+        )
         if job.is_failing:
             group = self._table.queue.create_last_group()
         _logger.info(
@@ -212,16 +220,18 @@ class JobStarter:
                     plan.is_a_reused,
                     plan.is_b_reused,
                     indexes,
-                    self._planner.summarize_fleet().shard_bytes_per_second,
+                    fleet.shard_bytes_per_second,
                     plan.paths,
-                    self._find_local_coordinators(consumer_id),
+                    local_coordinators,
                 )
             )
         )
 
     def _find_local_coordinators(self, consumer_id: str | None) -> frozenset[str]:
+        """Return none if all coordinators share the consumer's machine, since no shard is then preferred."""
         hosts, records = self._streams.get_local_hosts(consumer_id), self._catalog.get_all(CoordinatorRecord)
-        return frozenset(name for name, record in records.items() if record.endpoint.host in hosts)
+        names = frozenset(name for name, record in records.items() if record.endpoint.host in hosts)
+        return names if len(names) < len(records) else frozenset()
 
     async def _release_uncommitted_blocks(self, job: ActiveJob) -> None:
         """Under a new plan ID, the collectors delete the blocks that were being stored when `job` stopped."""
