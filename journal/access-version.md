@@ -34,13 +34,16 @@ who confirms a rollback from a directory that never saw `Client.set_policy` woul
 
 ## Three faults that a second model found
 
-Each was shown on a running cluster before its fix.
+The first was shown on running clusters of one and three coordinators, and the second with one.
 
 | fault | cause | fix |
 |---|---|---|
 | An operator whose revocation was lost confirmed the rollback, and kept the lower T that it had set. | A version told the cluster that something was lost, but not whom to distrust. | A version carries the last 32 revoked serials of clients, and they apply when it is reported. |
 | After a confirmation and any change of the policy, a client that had seen T = 3 ran at T = 2. | A confirmation moved the horizon, so an unreported loss looked like an old version, and the later date won. | `confirmed_number` is separate from the horizon. A lost version's policy applies once, whatever the dates. |
-| During 600 joins, an exclusion took up to 0.55 s with one coordinator and 1.2 s with three, on busy cores. | It waited behind every join for the one history record. | Joins queue on a lock of their own, so one at most precedes it. |
+| An exclusion waited behind every queued join. | All changes write one history record, in order of arrival. | Joins queue on a lock of their own, so one at most precedes it. |
+
+A test shows the new order, but no gain in time was measured: during 600 joins, an exclusion took up to 0.55 s with one coordinator and 1.2 s with three before, and 0.68 s and 1.4 s after.
+The cores were busy, and the client shared its process with the joiners. Joins on other coordinators can still make an exclusion retry.
 
 The first fix of the third fault committed an exclusion before its version. The workers' replica then lacked that version, so a restored cluster that got
 the exclusion back stayed suspended. A change and its version must be one transaction.
