@@ -84,7 +84,10 @@ A staggered liar costs 1.3 s and 12 cells' results, once. The plan had feared 14
   honest authors whose parts a collector had denied were overdue at once, and then unresponsive, and the job was planned again. Now the scheduler knows
   which tasks are pushing. They are raced but never overdue, and their clock restarts with the grant.
 - **Timing results by the shard's median interval between frames.** A reviewing model showed that the last sender sets that median itself, and can hold a cell
-  forever. The cell's other collectors now set the pace. With one prime there are none, and the last finished cell sets it.
+  forever. The cell's other collectors now set the pace. That failed too where all of them collude, as workers that registered together did. So the pace is at most
+  4 times the median of the shard's collectors, one sample a name, and collectors are chosen at random.
+- **Resting a collector that needs over 40% of its timeout.** A tenth that answer just in time then cost the simulated thin uplink 52 s in place of 49 (29 when honest),
+  and honest collectors were rested when the link slowed. It was dropped.
 - **A quorum of a tenth for resting a collector.** Thirty false accusers reached it as soon as one honest worker was away.
 - **A clock that subtracted a shard's pauses afterwards.** It went back, and gave push timeouts of 0.2 s. It now stops while a check is overdue.
 - **Resting a collector that lacked memory.** Spares are not reserved, so ten killed workers caused 17 refusals, each of which shrank the pool.

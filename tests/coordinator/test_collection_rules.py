@@ -191,3 +191,13 @@ def test_a_shard_collects_no_cell_with_stored_masks_whatever_its_scheduler_order
     sides = [Mock(operand=Mock(sharing_set=Mock(chunks=chunks))) for chunks in ((), mask_chunks)]
     with PieceReceiver.receive_pieces(receiver, Mock(collector_keys=["1"]), Mock(), sides):
         assert receiver.state.collections.open_cell.called == (not mask_chunks)
+
+
+def test_collectors_that_trickle_together_hold_a_cell_for_a_bounded_time():
+    cell = Cell(width=3000).fill()
+    while any(item.expected_sizes for item in cell.cell.collectors) and cell.clock.now < 1000:
+        deadline = min(collector.deadline for collector in cell.cell.collectors)
+        cell.clock.run_until(lambda: False, 0.9 * (deadline - cell.clock.now))
+        if not cell.list_failed_keys():
+            assert cell.send_payload(0) and cell.send_payload(1)
+    assert cell.clock.now < 1000

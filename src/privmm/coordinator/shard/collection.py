@@ -29,6 +29,7 @@ if TYPE_CHECKING:
     from privmm.coordinator.shard.collection_table import CollectingSession, CollectionTable
 
 _MIN_ANSWER_TIMEOUT_S, _ANSWER_TIMEOUT_FACTOR = 4.0, 8
+_MAX_PACE_FACTOR = 4
 QUEUED_BYTES = 1 << 20
 """A worker's message to the shard may wait behind a Result of another cell."""
 
@@ -172,6 +173,9 @@ class CollectedCell:
         failed = [item for item in self.collectors if now > item.deadline or not item.session.is_active]
         if not self.pieces.is_full:
             failed += filter(self._table.is_collector_unreachable, self.collectors)
+        for collector in failed:  # If the link has slowed for all, the median must follow.
+            if collector.received_bytes and collector.expected_sizes and collector.session.is_active:
+                self._table.record_result_pace(collector)
         if failed:
             self._replace_collectors(failed)
             return
@@ -330,9 +334,10 @@ class CollectedCell:
             self._audit_part(collector, payload)
             return
         collector.results.append(payload)
+        if not collector.expected_sizes:
+            self._table.record_result_pace(collector)
         if not any(collector.expected_sizes for collector in self.collectors):
             self.phase = Phase.CHECKING
-            self._table.result_s_per_byte = min(item.s_per_byte for item in self.collectors)
             self._actions.start_check(self)
 
     def finish_check(self, wrong_result: WrongResult | None) -> None:
@@ -353,14 +358,18 @@ class CollectedCell:
             collector.received_bytes, collector.deadline = 0, math.inf
 
     def _set_deadlines(self) -> None:
-        """The cell's other collectors share the shard's link, so the fastest of them sets each one's pace."""
+        """The cell's other collectors share the shard's link, so the fastest of them sets each one's pace.
+
+        They may all collude, so the shard's other cells bound it.
+        """
+        usual_s_per_byte = self._table.result_s_per_byte
         started = [item for item in self.collectors if item.received_bytes]
         for collector in self.collectors:
             paces = (item.s_per_byte for item in started if item.session is not collector.session)
             collector.deadline = math.inf
             if collector.expected_sizes:
                 size_bytes = collector.received_bytes + collector.expected_sizes[0]
-                s_per_byte = min(paces, default=self._table.result_s_per_byte)
+                s_per_byte = min(min(paces, default=usual_s_per_byte), _MAX_PACE_FACTOR * usual_s_per_byte)
                 collector.deadline = self._requested_at + _get_answer_timeout_s(size_bytes, s_per_byte)
 
     def _fetch_parts(self, authors: list[AuthorRecord]) -> None:

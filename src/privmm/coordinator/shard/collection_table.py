@@ -94,8 +94,10 @@ class CollectionTable:
         """By collector key: the keys of the authors whose last push to it has failed."""
         self._push_latencies_s: dict[str, float] = {}
         """The latest of each connected author, by name, so that no tenth of them can set the median."""
+        self._result_paces: dict[str, float] = {}
+        """Likewise, the seconds per byte of each collector's latest result."""
         self.result_s_per_byte = _INITIAL_RESULT_S_PER_BYTE
-        """Of the fastest collector of the last cell whose results have arrived."""
+        """Their median."""
         self._has_timer, self._check_at, self._paused_s = False, 0.0, 0.0
 
     def open_cell(
@@ -122,6 +124,7 @@ class CollectionTable:
     def remove_worker(self, worker_key: str, name: str) -> None:
         self.forget_pushes(worker_key)
         self._push_latencies_s.pop(name, None)
+        self._result_paces.pop(name, None)
         for cell in self.cells.values():
             cell.remove_author(name)
         if self.cells:  # It may be a collector, and an audit may be the caller.
@@ -194,6 +197,10 @@ class CollectionTable:
 
     def record_delivery(self, author: AuthorRecord) -> None:
         self._push_latencies_s[author.name] = self.get_time() - author.forwarded_at
+
+    def record_result_pace(self, collector: CollectorRecord) -> None:
+        self._result_paces[collector.session.identity.name] = collector.s_per_byte
+        self.result_s_per_byte = statistics.median_low(self._result_paces.values())
 
     def get_push_timeout_s(self, cell: CollectedCell) -> float:
         """All authors may push at once, so the collector's link carries R parts before the last arrives."""
