@@ -41,6 +41,9 @@ dealers' inputs, 0.5 for the recipients' tiles and MACs, 0.5 for the coefficient
 | A dealt B is spread over 6 shards, not all 24 | Its subshares grow from 48 (computed) to 141 KB |
 | Timeouts that grow with the share's time on a link | Simulated, 40 workers on 5 MB/s with a slowed half: 360 fallbacks and 6.5 GB from the shards became none and 2.7 GB |
 
+With both peer paths, default settings and a tenth of the workers killed, the thin uplink took 58 s in one run on busy cores, with 0.47 outbound and 1.13 inbound bytes for each product
+byte. The release took 202 s without a kill, with 1.71 and 4.28.
+
 ## Decisions
 
 - **A dealt transfer is a Transfer.** The plan was a sibling of `DistributorState`. But the sources, holders, encoders and the send window are all the same,
