@@ -1,6 +1,6 @@
 # etcd_leader_drops_large_packets
 
-**Found by** the [last record under faults](final_fault_record.md), whose authors were models. **Open.**
+**Found by** the [last record under faults](final_fault_record.md), whose authors were models.
 
 **Symptom.** With three coordinators that host etcd, the packets of over 1,400 bytes from etcd's leader are lost. No write commits and no job ends until the link is repaired.
 Calls raise `ClusterUnavailableError`. Overload is not needed. A fixer repeated it with nft, four workers and two clients:
@@ -18,7 +18,9 @@ Another tester, a model, repeated it at 68faa7e in 2 of 2 runs, in which every s
 **Cause.** The leader's Raft term and commit index stay constant. etcd sends heartbeats and log entries over separate connections, so the entries stall while the heartbeats prevent an election.
 The supervisor of a member and the router probe only with reads, which need no log entry. [The earlier fix](mtu_black_hole_keeps_leader.md) deposes the scheduler, not etcd's leader, and takes a write itself.
 
-**Why it is open.** No fix was tried, because none is clearly safe. etcd transfers leadership only to a member that has every entry, so the leader would have to stop its own member when writes stall.
+**Why it stayed open at first.** No fix was tried, because none is clearly safe. etcd transfers leadership only to a member that has every entry, so the leader would have to stop its own member when writes stall.
 Slow disks look the same. And in two of the four stalled runs, a follower that had missed committed entries stopped itself after 30 s and could not join again: stopping the leader then would end the quorum.
 
-**Test.** A strict xfail in `tests/metadata/test_etcd_large_packets.py`. Its trial passes if the leader's etcd is killed during the fault.
+**Fix.** When [a probe of full-size writes](../slow-coordinators.md) stalls, the leader's coordinator suspends its member for 5 s, and the others elect. The leader of an external etcd must still be stopped by hand.
+
+**Test.** `tests/metadata/test_etcd_large_packets.py`.

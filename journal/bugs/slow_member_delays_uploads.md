@@ -1,6 +1,6 @@
 # A slow disk on etcd's leader delays every upload
 
-**Found by** the history tester, a model. **Open.**
+**Found by** the history tester, a model.
 
 **Symptom.** With 300 ms fsyncs on etcd's leader, the median upload takes 2.3 to 3.1 s, against 1.2 s at ff46f47. Under load, a small batch took over 45 s. A slow follower's etcd delayed no median upload.
 
@@ -19,4 +19,6 @@ Both reads must stay: one prevents lost writes, and the other a revoked client's
 
 **Later.** [The watch now confirms a write](../etcd-majority.md), so the confirmation's read is gone. The uploads were not timed again.
 
-**Test.** `test_write_needs_no_second_round_trip_to_the_leader` in `tests/metadata/test_etcd_damage.py` covers only that read.
+**Fix.** When [a probe of full-size writes](../slow-coordinators.md) is slow, the coordinators compare the members' fsync times, and move the leadership and their writes.
+
+**Test.** `tests/metadata/test_write_probe.py`.
