@@ -2,7 +2,7 @@
 
 import pytest
 
-from privmm.planning.cost_model import FleetSummary, LinkRates
+from privmm.planning.cost_model import FleetSummary, LinkRates, estimate_workloads
 from privmm.planning.paths import DIRECT_PATHS, Paths
 from privmm.planning.planner import Factor, Problem, plan_product
 
@@ -35,6 +35,13 @@ def test_behind_a_thin_uplink_both_peer_paths_are_chosen_and_move_under_twice_th
 )
 def test_the_direct_path_stays_where_peers_are_unavailable_or_gain_nothing(problem, changes):
     assert plan_product(problem, THIN_UPLINK._replace(**changes)).workload.paths == DIRECT_PATHS
+
+
+def test_the_times_of_links_and_shards_add_up_where_the_traffic_takes_the_coordinators_cores():
+    fleet = THIN_UPLINK._replace(shard_rates=LinkRates(2e8, 2e8, 4e8), data_path="direct")
+    choice = plan_product(BATCH, fleet)
+    [estimate] = estimate_workloads([choice.workload], fleet._replace(link_cpu_fraction=1.0))
+    assert estimate.healthy_s > choice.estimate.healthy_s + 0.9 * estimate.trusted_cpu_s / fleet.shard_count
 
 
 def test_the_policy_peers_applies_to_a_tiny_job_but_collects_nothing_with_an_entropy_device():

@@ -2,7 +2,7 @@
 
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import Record
-from privmm.planning.cost_model import LinkRates
+from privmm.planning.cost_model import FleetSummary, LinkRates
 
 LINK_RATES_NAME = "shards"
 
@@ -17,8 +17,14 @@ class LinkRatesRecord(Record, frozen=True, kw_only=True):
     measured_at: float
     duration_s: float = 3.0
     """Of the probe. A longer one is more precise."""
+    cpu_fraction: float = 0.0
+    """How busy the leader's cores were meanwhile."""
 
 
-def get_shard_rates(catalog: Catalog) -> LinkRates | None:
+def add_link_rates(fleet: FleetSummary, catalog: Catalog) -> FleetSummary:
     record = catalog.get(LinkRatesRecord, LINK_RATES_NAME)
-    return record.shard_rates if record else None
+    return (
+        fleet._replace(shard_rates=record.shard_rates, link_cpu_fraction=record.cpu_fraction)
+        if record
+        else fleet
+    )

@@ -55,8 +55,8 @@ _S_PER_MAC = 1e-11
 S_PER_MESSAGE = 1e-4
 S_PER_DIGESTED_BYTE = 0.35e-9
 """Of a dealt share: the shard encodes it as before, and computes its MAC in place of sending it."""
-S_PER_PADDED_BYTE = 0.2e-9
-"""Of a collected piece, without the interpolation."""
+S_PER_PADDED_BYTE = 0.7e-9
+"""Of a collected piece: its pad, and the messages about its parts."""
 _TRUSTED_CORE_PRICE = 20  # In workers.
 
 _WORKER_S_PER_PADDED_BYTE = 2.4e-9
@@ -103,6 +103,8 @@ class FleetSummary(NamedTuple):
     peer_count: int = 0
     """The usable workers that can deal and collect."""
     data_path: DataPath = "auto"
+    link_cpu_fraction: float = 0.0
+    """Of a coordinator's cores: what `shard_rates` take, with TLS and any tunnel."""
     shared_core_count: int | None = None
     """The cores of the leader's machine, if most workers run on it too."""
 
@@ -357,7 +359,8 @@ def _estimate_trusted_time(
     outbound_bytes = usage.share_bytes + extra_share_bytes + _count_product_bytes(workload)
     sizes = usage.piece_bytes, outbound_bytes, usage.piece_bytes + outbound_bytes
     link_s = max(size_bytes / rate for size_bytes, rate in zip(sizes, fleet.shard_rates, strict=True))
-    return max(time_s, link_s / fleet.shard_count / _LINK_EFFICIENCY)
+    link_s /= fleet.shard_count * _LINK_EFFICIENCY
+    return max(link_s, time_s + fleet.link_cpu_fraction * link_s)
 
 
 def _count_product_bytes(workload: Workload) -> float:

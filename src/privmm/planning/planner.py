@@ -74,7 +74,7 @@ _MAX_INTERLEAVE_COUNT = 6
 _CACHE_FRACTION = 0.9  # The rest holds shares in transit.
 _TRANSPOSITION_PENALTY = 1.15
 _STREAM_TRANSPOSITION_PENALTY = 2.0  # A transposed product has no row order, so it must be stored.
-_PEER_PATH_PENALTY = 1.1  # The direct path has fewer parts that can fail, so it wins a close comparison.
+_PEER_PATH_PENALTY = 1.05  # The direct path has fewer parts that can fail, so it wins a close comparison.
 _CODE_CHANGE_PENALTY = 2.5  # A second code in a batch shares the other jobs' matrices twice.
 
 

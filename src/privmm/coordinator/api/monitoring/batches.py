@@ -27,7 +27,7 @@ from privmm.errors import InvalidInputError
 from privmm.machine import count_cores
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord, PartAdmissionRecord, ProductPageRecord
 from privmm.metadata.catalog import Catalog, RecordKey
-from privmm.metadata.link_records import get_shard_rates
+from privmm.metadata.link_records import add_link_rates
 from privmm.metadata.path_records import get_data_path
 from privmm.metadata.records import CoordinatorRecord, ExclusionRecord
 from privmm.metadata.transactions import Transaction, delete_records
@@ -194,14 +194,14 @@ async def get_fleet_summary(call: Call) -> FleetSummary:
     workers = [
         worker for report in reports for worker in report.telemetry.workers.values() if worker.is_usable
     ]
-    return summarize_fleet(
+    fleet = summarize_fleet(
         measure_pace(cast(list[WorkerStatus], workers)),  # A WorkerReport has the fields that it reads.
         len({worker.point for worker in workers}),
         len(context.catalog.get_all(ExclusionRecord)),
         sum(record.shard_count for record in context.catalog.get_all(CoordinatorRecord).values()),
         context.config.shard_memory_bytes,
-    )._replace(
-        shard_rates=get_shard_rates(context.catalog),
+    )
+    return add_link_rates(fleet, context.catalog)._replace(
         peer_count=count_peers(workers),
         data_path=get_data_path(context.catalog),
         shared_core_count=count_cores() if is_fleet_local(workers) else None,

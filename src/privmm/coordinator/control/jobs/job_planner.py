@@ -19,7 +19,7 @@ from privmm.coordinator.telemetry import count_peers, is_fleet_local
 from privmm.errors import PrivmmError
 from privmm.machine import count_cores
 from privmm.metadata.access_records import get_policy
-from privmm.metadata.link_records import get_shard_rates
+from privmm.metadata.link_records import add_link_rates
 from privmm.metadata.path_records import get_data_path
 from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord, Plan, SharingSetRecord
 from privmm.planning import planner
@@ -84,10 +84,10 @@ class JobPlanner:
         report, excluded_count = self._report, len(self._catalog.get_all(ExclusionRecord))
         assert report
         usable_count = min(self.usable_count, max_worker_count or self.usable_count)
-        return summarize_fleet(
+        fleet = summarize_fleet(
             report.pace, usable_count, excluded_count, report.shard_count, report.shard_memory_bytes
-        )._replace(
-            shard_rates=get_shard_rates(self._catalog),
+        )
+        return add_link_rates(fleet, self._catalog)._replace(
             peer_count=min(usable_count, self._peer_count),
             data_path=get_data_path(self._catalog),
             shared_core_count=self._shared_core_count,

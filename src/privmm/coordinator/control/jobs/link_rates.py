@@ -6,12 +6,14 @@ Only a probe shows whether a batch is long. So a short one comes first, and then
 import asyncio
 import logging
 import math
+import os
 import time
 from typing import NamedTuple
 
 import aiohttp
 import msgspec
 import numpy as np
+import psutil
 from yarl import URL
 
 from privmm.coordinator.context import Context
@@ -83,8 +85,12 @@ class LinkRateKeeper:
             return
         is_stored = False
         try:
+            psutil.cpu_percent(percpu=True)
             if samples := await self._probe_shards():
-                await self._store_rates(samples)
+                percentages = np.take(
+                    psutil.cpu_percent(percpu=True), list(os.sched_getaffinity(0)), mode="clip"
+                )
+                await self._store_rates(samples, float(percentages.mean()) / 100)
                 is_stored = True
         finally:
             self._worker_count, self._failed_at = 0, -math.inf if is_stored else time.monotonic()
@@ -113,11 +119,16 @@ class LinkRateKeeper:
         probes = [probe_shard(record, index) for record in records for index in range(record.shard_count)]
         return [rates for rates in await asyncio.gather(*probes) if rates]
 
-    async def _store_rates(self, samples: list[LinkRates]) -> None:
+    async def _store_rates(self, samples: list[LinkRates], cpu_fraction: float) -> None:
         rates = LinkRates(*np.mean(samples, axis=0).clip(_MIN_BYTES_PER_SECOND).tolist())
         _logger.info(
             "links_probed",
-            extra={"shard_count": len(samples), "duration_s": self._duration_s, **rates._asdict()},
+            extra={
+                "shard_count": len(samples),
+                "duration_s": self._duration_s,
+                "cpu_fraction": cpu_fraction,
+                **rates._asdict(),
+            },
         )
         group = WriteGroup(self._context, self._table.epoch)
         record = LinkRatesRecord(
@@ -125,6 +136,7 @@ class LinkRateKeeper:
             worker_count=self._worker_count,
             measured_at=time.time(),
             duration_s=self._duration_s,
+            cpu_fraction=cpu_fraction,
         )
         group.put(LINK_RATES_NAME, record)
         await group.commit()
