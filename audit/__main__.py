@@ -15,11 +15,12 @@ from typing import Any
 import click
 
 from audit.checks import check_history
+from audit.cluster import FleetOptions
 from audit.failover import SCENARIOS, measure_failovers, run_failovers
 from audit.history import Event, History, read_events
 from audit.load import Load, LoadOptions
 from audit.network import enter_namespaces
-from audit.run import HISTORY_FILE_NAME, SHARE_DIRECTORY_NAME, FleetOptions, create_schedule, run_audit
+from audit.run import HISTORY_FILE_NAME, SHARE_DIRECTORY_NAME, create_schedule, run_audit
 from audit.scheduling_faults import FAULTS
 from audit.shares import summarize_directory
 from privmm import PrivmmError
@@ -54,13 +55,19 @@ def add_fleet_options(command: Command) -> Command:
     @click.option("--collusion-threshold", default=2, type=_COUNT)
     @click.option("--shards", default=2, type=_COUNT, help="For each coordinator.")
     @click.option("--shard-memory", type=SIZE, help="Default: sized to the machine.")
+    @click.option("--data-path", default="auto", type=click.Choice(["direct", "auto", "peers"]))
     @functools.wraps(command)
     def call(
-        workers: int, collusion_threshold: int, shards: int, shard_memory: int | None, **others: Any
+        workers: int,
+        collusion_threshold: int,
+        shards: int,
+        shard_memory: int | None,
+        data_path: Any,
+        **others: Any,
     ) -> None:
         if workers - max(1, workers // 10) <= 2 * collusion_threshold:
             raise click.UsageError("--workers, less a tenth that lie, must exceed 2 x --collusion-threshold")
-        command(fleet=FleetOptions(workers, collusion_threshold, shards, shard_memory), **others)
+        command(fleet=FleetOptions(workers, collusion_threshold, shards, shard_memory, data_path), **others)
 
     return call
 

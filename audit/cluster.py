@@ -1,9 +1,11 @@
-"""LocalCluster's nodes. The workers share a network namespace. Each coordinator has its own, and a tmpfs."""
+"""LocalCluster's nodes. Each worker host is a network namespace. Each coordinator has one, and a tmpfs."""
 
 import contextlib
+import itertools
 import shutil
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Self
+from typing import Literal, Self
 
 from audit.network import Network, run_command
 from privmm import machine
@@ -14,23 +16,26 @@ from privmm.deploy.local.supervisor import Supervisor
 from privmm.private_files import lock_directory
 
 DISK_SIZE = "size=50%"
-WORKER_HOST = "workers"
 _PORT = 7000
 _COORDINATOR_COUNT = 3
+
+
+@dataclass(frozen=True)
+class FleetOptions:
+    worker_count: int
+    collusion_threshold: int
+    shard_count: int
+    shard_memory_bytes: int | None
+    data_path: Literal["direct", "auto", "peers"]
+    """With `direct`, no worker has a peer port or misbehaves toward its peers."""
 
 
 class AuditCluster:
     """The coordinators run on return. The caller sets the workers' profiles, and starts them."""
 
-    def __init__(
-        self,
-        directory: Path,
-        worker_count: int,
-        collusion_threshold: int,
-        shard_count: int,
-        shard_memory_bytes: int | None,
-    ):
-        self.network = Network()
+    def __init__(self, directory: Path, fleet: FleetOptions, worker_host_count: int = 1) -> None:
+        worker_count, shard_count = fleet.worker_count, fleet.shard_count
+        self.network, self.fleet = Network(), fleet
         self.directory = directory
         self.profile_path = get_profile_path(directory)
         self.coordinators: list[CoordinatorNode] = []
@@ -38,12 +43,12 @@ class AuditCluster:
         self._supervisors: dict[str, Supervisor] = {}
         names = [f"coordinator-{index}" for index in range(_COORDINATOR_COUNT)]
         settings = ClusterSettings(
-            collusion_threshold=collusion_threshold,
+            collusion_threshold=fleet.collusion_threshold,
             coordinators={name: Endpoint(self.network.add_host(name), _PORT) for name in names},
             etcd_members=names,
             bind_host="0.0.0.0",  # Within a namespace that has no route to any other network.
             shard_count=shard_count,
-            shard_memory_bytes=shard_memory_bytes
+            shard_memory_bytes=fleet.shard_memory_bytes
             or machine.choose_shard_memory_bytes(len(names) * shard_count),
             worker_memory_bytes=machine.choose_worker_memory_bytes(worker_count),
             worker_disk_bytes=min(16 * GIB, shutil.disk_usage(directory.parent).free // 4 // worker_count),
@@ -51,11 +56,18 @@ class AuditCluster:
         self.deployment = Deployment.create(directory, settings)
         self._lock_descriptor = lock_directory(directory)
         (directory / LOG_DIRECTORY).mkdir()
-        self.network.add_host(WORKER_HOST)
-        supervisor = self.network.call_on_host(WORKER_HOST, self._create_supervisor, WORKER_HOST)
-        workers = [WorkerNode(supervisor, directory, f"worker-{index}") for index in range(2 * worker_count)]
+        self.worker_hosts = [f"workers-{index}" for index in range(worker_host_count)]
+        for host in self.worker_hosts:
+            self.network.add_host(host)
+            self.network.call_on_host(host, self._create_supervisor, host)
+        workers = [
+            WorkerNode(self._supervisors[host], directory, f"worker-{index}")
+            for index, host in zip(range(2 * worker_count), itertools.cycle(self.worker_hosts))
+        ]
         self.workers, self.spare_workers = workers[:worker_count], workers[worker_count:]
         self.deployment.enroll_nodes("worker", {worker.name: None for worker in workers})
+        for worker in workers:
+            self._write_config(worker)
         for name in names:
             self._create_coordinator(name)
         for coordinator in self.coordinators:
@@ -93,7 +105,8 @@ class AuditCluster:
         """Replace the file atomically, because the node may be starting."""
         staging_directory = self.directory / "staging"
         staging_directory.mkdir(exist_ok=True)
-        self.deployment.write_config(node.role, node.name, staging_directory)
+        defaults = {"peer_port": 0} if node.role == "worker" and self.fleet.data_path != "direct" else {}
+        self.deployment.write_config(node.role, node.name, staging_directory, **defaults)
         temporary_path = node.config_path.with_suffix(".tmp")
         shutil.move(staging_directory / node.config_path.name, temporary_path)
         temporary_path.replace(node.config_path)

@@ -10,12 +10,12 @@ from pathlib import Path
 
 import numpy as np
 
-from audit.cluster import AuditCluster
+from audit.cluster import AuditCluster, FleetOptions
 from audit.history import Event, History, select_events
 from audit.load import Load, LoadOptions
 from audit.outages import OUTAGES
 from audit.recovery import RecoveryMonitor
-from audit.run import HISTORY_FILE_NAME, START_TIMEOUT_S, FleetOptions
+from audit.run import HISTORY_FILE_NAME, START_TIMEOUT_S
 from privmm.testing import WorkerProfile
 
 SCENARIOS = [
@@ -38,19 +38,14 @@ def run_failovers(
     """Alternate a window without an outage and one with."""
     with (
         contextlib.closing(History(directory / HISTORY_FILE_NAME)) as history,
-        AuditCluster(
-            directory / "cluster",
-            fleet.worker_count,
-            fleet.collusion_threshold,
-            fleet.shard_count,
-            fleet.shard_memory_bytes,
-        ) as cluster,
+        AuditCluster(directory / "cluster", fleet) as cluster,
     ):
         for worker in cluster.workers:
             worker.set_profile(WorkerProfile())
             worker.start()
         RecoveryMonitor(cluster, START_TIMEOUT_S).wait_for_recovery()
         monitor = RecoveryMonitor(cluster, options.timeout_s)
+        monitor.client.set_policy(data_path=fleet.data_path)
         with Load(cluster.profile_path, history, options, kill_probability=0.0) as load:
             for scenario in scenarios:
                 outage, role = scenario.split(":")

@@ -11,7 +11,7 @@ import msgspec
 import psutil
 
 from audit import disks
-from audit.cluster import WORKER_HOST, AuditCluster
+from audit.cluster import AuditCluster
 from audit.load import Load
 from audit.network import OUTSIDE
 from audit.observer import fetch_path
@@ -195,7 +195,7 @@ class Fault:
         self._cluster.remove_coordinator(node)
 
     def _partition_node(self, *directions: str) -> None:
-        name, outside = self._node.name, [OUTSIDE, WORKER_HOST]
+        name, outside = self._node.name, [OUTSIDE, *self._cluster.worker_hosts]
         peers = [node.name for node in self._cluster.coordinators if node is not self._node]
         others = self._random.choice(
             [[*peers, *outside], peers, peers, [self._random.choice(peers)], outside]

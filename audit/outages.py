@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 import psutil
 
-from audit.cluster import WORKER_HOST, AuditCluster
+from audit.cluster import AuditCluster
 from audit.network import OUTSIDE
 from privmm.deploy.local.nodes import CoordinatorNode
 
@@ -70,9 +70,10 @@ OUTAGES: dict[str, Outage] = {
     "kill_coordinator": _kill_coordinator,
     "pause_coordinator": _pause_coordinator,
     "isolate_coordinator": lambda cluster, node: cut_links(
-        cluster, list_links(node, [OUTSIDE, WORKER_HOST, *(peer.name for peer in cluster.coordinators)])
+        cluster,
+        list_links(node, [OUTSIDE, *cluster.worker_hosts, *(peer.name for peer in cluster.coordinators)]),
     ),
-    "isolate_from_workers": lambda cluster, node: cut_links(cluster, list_links(node, [WORKER_HOST])),
+    "isolate_from_workers": lambda cluster, node: cut_links(cluster, list_links(node, cluster.worker_hosts)),
     "isolate_from_peers": lambda cluster, node: cut_links(
         cluster, list_links(node, [peer.name for peer in cluster.coordinators])
     ),

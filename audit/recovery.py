@@ -8,6 +8,7 @@ from audit.load import Load
 from audit.raw_requests import call_etcd
 from privmm import Client, ClusterUnavailableError
 from privmm.deploy.local.nodes import CoordinatorNode
+from privmm.planning.paths import DataPath
 
 _POLL_INTERVAL_S = 0.05
 _STABLE_DURATION_S = 0.6
@@ -62,6 +63,9 @@ class RecoveryMonitor:
             lambda: load.has_failed.is_set() or all(map(int.__gt__, load.get_cycle_counts(), old_counts)),
             "the jobs in flight",
         )
+
+    def set_data_path(self, data_path: DataPath) -> None:
+        self.wait_until(lambda: bool(self.client.set_policy(data_path=data_path)), f"data_path={data_path}")
 
     def find_leader(self) -> CoordinatorNode:
         names: list[str] = []

@@ -10,14 +10,14 @@ import sys
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
 from pathlib import Path
 
 from audit import disks
-from audit.cluster import AuditCluster
+from audit.cluster import AuditCluster, FleetOptions
 from audit.faults import ScheduledFault
 from audit.history import History
 from audit.load import Load, LoadOptions
+from audit.peer_faults import PARTITION_KINDS
 from audit.recovery import RecoveryMonitor
 from audit.scheduling_faults import FAULTS, NON_COORDINATOR_KINDS, SchedulingFault
 from audit.worker_faults import WorkerFaults
@@ -26,17 +26,11 @@ from privmm.deploy.local.nodes import LOG_DIRECTORY
 HISTORY_FILE_NAME = "history.jsonl"
 SHARE_DIRECTORY_NAME = "shares"
 START_TIMEOUT_S = 600.0
+_WORKER_HOST_COUNT = 4
+"""Each host costs a fork server, so a run that partitions no workers has one."""
 _UNHANDLED_EXCEPTION = re.compile(
     r'^Traceback.*\n(?:[^{\n].*\n)*|^.*"logger":"(?:asyncio|aiohttp\.server)".*"exception":.*', re.MULTILINE
 )
-
-
-@dataclass(frozen=True)
-class FleetOptions:
-    worker_count: int
-    collusion_threshold: int
-    shard_count: int
-    shard_memory_bytes: int | None
 
 
 def create_schedule(
@@ -59,24 +53,23 @@ def run_audit(
     """Write the history, the share summaries and the nodes' logs to `directory`."""
     share_directory = directory / SHARE_DIRECTORY_NAME
     share_directory.mkdir()
+    worker_host_count = _WORKER_HOST_COUNT if any(entry.name in PARTITION_KINDS for entry in schedule) else 1
     with (
         contextlib.closing(History(directory / HISTORY_FILE_NAME)) as history,
         _summarize_concurrently(share_directory),
-        AuditCluster(
-            directory / "cluster",
-            fleet.worker_count,
-            fleet.collusion_threshold,
-            fleet.shard_count,
-            fleet.shard_memory_bytes,
-        ) as cluster,
+        AuditCluster(directory / "cluster", fleet, worker_host_count) as cluster,
     ):
         workers = WorkerFaults(cluster, fleet.collusion_threshold, share_directory, history, options.seed)
         for worker in cluster.workers:
             worker.start()
         try:
-            RecoveryMonitor(cluster, START_TIMEOUT_S).wait_for_recovery()
+            monitor = RecoveryMonitor(cluster, START_TIMEOUT_S)
+            monitor.wait_for_recovery()
+            monitor.set_data_path(fleet.data_path)
             with Load(cluster.profile_path, history, options) as load:
                 load.run_guarded(_inject_faults, cluster, load, workers, history, schedule, deadline)
+            if not load.has_failed.is_set():
+                _record_final_copies(cluster, history, RecoveryMonitor(cluster, options.timeout_s))
         finally:
             _record_logs(cluster.directory / LOG_DIRECTORY, history)
     shutil.rmtree(cluster.directory / "workers")
@@ -152,22 +145,37 @@ def _inject_faults(
         monitor.wait_for_workers(len(cluster.workers) - len(workers.liars))
 
 
-def _record_copies(
-    cluster: AuditCluster, history: History, monitor: RecoveryMonitor, required_count: int
-) -> None:
+def _count_matrix_copies(cluster: AuditCluster, monitor: RecoveryMonitor) -> dict[str, int]:
     """Count each matrix's copies on the disks. A client sees a lost input only as a job that never ends."""
 
     def list_matrix_ids() -> set[str]:
         return {matrix.id for matrix in monitor.client.list_matrices() if 0 not in matrix.shape}
 
+    matrix_ids = list_matrix_ids()
+    counts = disks.count_copies(cluster.coordinators)
+    return {matrix_id: counts[matrix_id] for matrix_id in matrix_ids & list_matrix_ids()}
+
+
+def _record_copies(
+    cluster: AuditCluster, history: History, monitor: RecoveryMonitor, required_count: int
+) -> None:
     def count_copies() -> bool:
-        matrix_ids = list_matrix_ids()
-        counts = disks.count_copies(cluster.coordinators)
-        event.reply = {matrix_id: counts[matrix_id] for matrix_id in matrix_ids & list_matrix_ids()}
+        event.reply = _count_matrix_copies(cluster, monitor)
         return True
 
     with history.record_call("copies", required_count=required_count) as event:
         monitor.wait_until(count_copies, "a listing of the matrices")
+
+
+def _record_final_copies(cluster: AuditCluster, history: History, monitor: RecoveryMonitor) -> None:
+    """Once the load has ended, repair and trimming must leave each matrix on exactly two disks."""
+
+    def have_two_copies() -> bool:
+        event.reply = _count_matrix_copies(cluster, monitor)
+        return set(event.reply.values()) <= {2}
+
+    with history.record_call("copies", required_count=2, max_count=2) as event:
+        monitor.wait_until(have_two_copies, "two copies of each matrix")
 
 
 def _snapshot_new_disks(cluster: AuditCluster, history: History, monitor: RecoveryMonitor) -> None:

@@ -11,6 +11,7 @@ from audit.compound_faults import CompoundFault
 from audit.faults import Fault
 from audit.observer import fetch_path
 from audit.outages import OUTAGES
+from audit.peer_faults import PeerFault
 from audit.rollback_faults import RollbackFault
 from audit.session import LONG_DEADLINE_S
 from audit.waiting_consumers import run_waiting_consumers
@@ -22,7 +23,7 @@ _LEADER_PROBABILITY = 0.6
 _FENCING_TIMEOUT_S = 30.0
 
 
-class SchedulingFault(RollbackFault):
+class SchedulingFault(RollbackFault, PeerFault):
     """An outage here lasts until the jobs in flight have ended, so its end cannot hide a stall."""
 
     def isolate_coordinator(self) -> None:
@@ -122,7 +123,7 @@ class SchedulingFault(RollbackFault):
 FAULTS: dict[str, Callable[[SchedulingFault], None]] = {
     name: method
     for name, method in (
-        vars(Fault) | vars(CompoundFault) | vars(RollbackFault) | vars(SchedulingFault)
+        vars(Fault) | vars(CompoundFault) | vars(RollbackFault) | vars(SchedulingFault) | vars(PeerFault)
     ).items()
     if callable(method) and not name.startswith("_")
 }
@@ -133,5 +134,6 @@ NON_COORDINATOR_KINDS = (
     "block_consumers",
     "replace_workers",
     "restore_client_disk",
+    *(name for name in vars(PeerFault) if not name.startswith("_")),
 )
 """The one-second limit on an exclusion applies during these."""

@@ -66,7 +66,8 @@ class Session:
 
     def read_status(self, job: Job) -> None:
         with self._history.record_call("status", id=job.id) as event:
-            event.reply = describe_job(job.get_status())
+            status = job.get_status()
+            event.reply = describe_job(status) | {"peer_bytes": status.peer_bytes}
 
     def cancel_job(self, job: Job) -> None:
         with self._history.record_call("cancel", id=job.id) as event:

@@ -1,5 +1,6 @@
 """Reduces share logs to small summaries: a digest and the first residues of each message."""
 
+import contextlib
 import hashlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,8 +9,14 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from privmm.protocol.collecting_messages import Forward
+from privmm.protocol.dealing_messages import DealerTile
+from privmm.testing.peers import PeerRecord
+
 SAMPLE_LENGTH = 128
 SUMMARY_FILE_NAME = "summary.jsonl"
+PEER_SUMMARY_FILE_NAME = "peer-summary.txt"
+_MIN_COMPARED_BYTES = 32
 
 
 class ShareSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -44,12 +51,35 @@ def summarize_message(path: Path) -> ShareSummary:
         )
 
 
+def summarize_peer_log(content: bytes) -> Iterator[str]:
+    """Yield the kind and the digest of each pad key and each dealer's slice. None may occur twice."""
+    for line in content.splitlines():
+        with contextlib.suppress(msgspec.DecodeError):  # A kill or a concurrent write truncates a line.
+            record = msgspec.json.decode(line, type=PeerRecord)
+            if isinstance(record.message, Forward):
+                yield f"pad {hashlib.sha256(record.message.pad_key).hexdigest()[:24]}"
+            elif isinstance(record.message, DealerTile) and len(record.payload or b"") >= _MIN_COMPARED_BYTES:
+                yield f"slice {hashlib.sha256(record.payload or b'').hexdigest()[:24]}"
+
+
 def summarize_directory(directory: Path) -> None:
-    """Replace each .npz file below `directory` with a line of the summary file beside it."""
+    """Replace each log below `directory` with lines of a summary file beside it."""
     for path in directory.rglob("*.npz"):
         with (path.parent / SUMMARY_FILE_NAME).open("ab") as file:
             file.write(msgspec.json.encode(summarize_message(path)) + b"\n")
         path.unlink()
+    for path in directory.rglob("*.peers"):
+        claimed_path = path.replace(path.with_suffix(".claimed"))  # The worker opens its log for each frame.
+        with (path.parent / PEER_SUMMARY_FILE_NAME).open("a") as summary_file:
+            summary_file.writelines(f"{line}\n" for line in summarize_peer_log(claimed_path.read_bytes()))
+        claimed_path.unlink()
+
+
+def read_peer_summaries(directory: Path) -> Iterator[str]:
+    for path in directory.rglob(PEER_SUMMARY_FILE_NAME):
+        yield from path.read_text().splitlines()
+    for path in directory.rglob("*.peers"):
+        yield from summarize_peer_log(path.read_bytes())
 
 
 def read_summaries(directory: Path) -> Iterator[tuple[str, ShareSummary]]:

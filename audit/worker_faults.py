@@ -12,9 +12,12 @@ from audit.recovery import RecoveryMonitor
 from privmm import Client
 from privmm.deploy.local.nodes import WorkerNode
 from privmm.testing import WorkerProfile
-from privmm.testing.profile import Behavior
+from privmm.testing.profile import Behavior, PeerBehavior
 
 _LIES: tuple[Behavior, ...] = ("random", "single_entry", "late", "replay", "malformed")
+_FAULT_NAMES = ("slow", "slow", "stall", "silent", "vanish", "vanish", "pause", "lie")
+PEER_BEHAVIORS: tuple[PeerBehavior, ...] = ("bad_dealer", "silent_peer", "false_accuser")
+"""Nothing proves these, so they count as honest: none may cause an exclusion."""
 _MAX_HOLDER_RATIO = 1.25
 """The documented default."""
 _SLOW_MACS_PER_SECOND = 2e8
@@ -34,6 +37,9 @@ class WorkerFaults:
     ) -> None:
         self._random, self._history = random.Random(f"{seed}/workers"), history
         workers, self._spares, self._share_directory = cluster.workers, cluster.spare_workers, share_directory
+        has_peers = cluster.fleet.data_path != "direct"
+        self._lies: tuple[Behavior | PeerBehavior, ...] = (*_LIES, "staggered") if has_peers else _LIES
+        self._fault_names = (*_FAULT_NAMES, *PEER_BEHAVIORS) if has_peers else _FAULT_NAMES
         self._lock = threading.Lock()
         """Held for each fault."""
         self.reinstatement_lock = threading.Lock()
@@ -49,25 +55,28 @@ class WorkerFaults:
         for node in self._honest:
             self._set_profile(node, "honest")
         for node in self.liars:
-            self._set_profile(node, self._random.choice(_LIES))
+            self._set_profile(node, self._random.choice(self._lies))
 
     def reinstate_liar(self, client: Client, generator: random.Random) -> str:
         """Give a liar a new behavior and reinstate it, so that it must be caught again."""
         node = generator.choice(self.liars)
-        self._set_profile(node, behavior := generator.choice(_LIES))
+        self._reinstate_worker(client, node, generator.choice(self._lies))
+        return node.name
+
+    def _reinstate_worker(self, client: Client, node: WorkerNode, behavior: Behavior | PeerBehavior) -> None:
+        self._set_profile(node, behavior)
         with (
             self.reinstatement_lock,
             self._history.record_call("reinstate", name=node.name, behavior=behavior),
         ):
             client.reinstate_worker(node.name)
-        return node.name
 
     def inject_faults(self, monitor: RecoveryMonitor, stop: threading.Event) -> None:
         while not stop.wait(self._random.uniform(0.5, 2.0)):
-            name = self._random.choice(
-                ["slow", "slow", "stall", "silent", "vanish", "vanish", "pause", "lie"]
-            )
+            name = self._random.choice(self._fault_names)
             max_count = len(self._honest) // 2 if name == "slow" else self._max_absent_count
+            if name in PEER_BEHAVIORS:  # More accusers would stop the peer paths for the rest of the run.
+                max_count = len(self.liars)
             nodes = self._random.sample(self._honest, self._random.randint(min(1, max_count), max_count))
             duration_s = self._random.uniform(1, 4)
             with (
@@ -77,11 +86,35 @@ class WorkerFaults:
                 if name == "lie":
                     self.reinstate_liar(monitor.client, self._random)
                     continue
-                for node in nodes:
-                    self._begin_fault(node, name)
-                stop.wait(duration_s)
-                for node in nodes:
-                    self._end_fault(node, name)
+                with self.hold_fault(nodes, name):
+                    stop.wait(duration_s)
+
+    @contextlib.contextmanager
+    def suspend_faults(self) -> Iterator[None]:
+        with self._lock:
+            yield
+
+    def choose_honest_workers(self, generator: random.Random) -> list[WorkerNode]:
+        """Return as many as the fleet can spare, or fewer."""
+        max_count = self._max_absent_count
+        return generator.sample(self._honest, generator.randint(min(1, max_count), max_count))
+
+    @contextlib.contextmanager
+    def hold_fault(self, nodes: list[WorkerNode], name: str) -> Iterator[None]:
+        for node in nodes:
+            self._begin_fault(node, name)
+        yield
+        for node in nodes:
+            self._end_fault(node, name)
+
+    @contextlib.contextmanager
+    def corrupt_collectors(self, client: Client, generator: random.Random) -> Iterator[None]:
+        """Reinstate the liars as collectors with wrong results. Those that are not caught then lie again."""
+        for node in self.liars:
+            self._reinstate_worker(client, node, "bad_collector")
+        yield
+        for node in self.liars:
+            self._set_profile(node, generator.choice(self._lies))
 
     @contextlib.contextmanager
     def log_all_shares(self) -> Iterator[None]:
@@ -130,22 +163,24 @@ class WorkerFaults:
         match name:
             case "slow":
                 self._set_profile(node, "honest", is_slow=True)
-            case "stall" | "silent":
+            case "stall" | "silent" | "bad_dealer" | "silent_peer" | "false_accuser":
                 self._set_profile(node, name)
-            case "vanish":
+            case "vanish" | "wipe":
                 node.kill(wait=False)
             case "pause":
                 node.pause()
 
     def _end_fault(self, node: WorkerNode, name: str) -> None:
-        if name == "vanish":
-            node.restart(wipe=self._random.random() < 0.5)
+        if name in ("vanish", "wipe"):
+            node.restart(wipe=name == "wipe" or self._random.random() < 0.5)
         elif name == "pause":
             node.resume()
         else:
             self._set_profile(node, "honest")
 
-    def _set_profile(self, node: WorkerNode, behavior: Behavior, is_slow: bool = False) -> None:
+    def _set_profile(
+        self, node: WorkerNode, behavior: Behavior | PeerBehavior, is_slow: bool = False
+    ) -> None:
         node.set_profile(
             WorkerProfile(
                 macs_per_second=_SLOW_MACS_PER_SECOND if is_slow else None,

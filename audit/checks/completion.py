@@ -49,6 +49,12 @@ def check_completion(events: Sequence[Event], report: Report) -> None:
             report.require("revoked", not ports, f"the ports {ports} served a revoked client")
     starts = select_events(events, "streamed_starts")
     report.figures["starts of streamed jobs"] = sum(event.request["count"] for event in starts)
+    products = {event.request["id"] for event in select_events(events, "result") if not event.error}
+    report.figures["products"] = len(products)
+    statuses = [event.reply for event in select_events(events, "status") if not event.error]
+    report.figures["jobs whose status showed peer traffic"] = len(
+        {status["id"] for status in statuses if status.get("peer_bytes")}
+    )
     report.figures["events"] = dict(counts)
     report.figures["errors"] = dict(Counter(f"{e.kind}/{e.error}" for e in events if e.error))
     for kind in ("fault", "worker_fault"):

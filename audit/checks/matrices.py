@@ -24,3 +24,5 @@ def check_matrices(events: Sequence[Event], report: Report) -> None:
         for matrix_id, count in (event.reply or {}).items():
             message = f"matrix {matrix_id} had {count} copies at {event.start:.3f}"
             report.require("durable", count >= event.request["required_count"], message)
+            if "max_count" in event.request:
+                report.require("complete", count <= event.request["max_count"], message)

@@ -5,7 +5,7 @@ missing or reused mask makes the shares of T workers linearly dependent, and tho
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
@@ -77,6 +77,15 @@ def check_shares(messages: Iterable[tuple[str, ShareSummary]], threshold: int, r
         "repeated_message_count": repeated_count,
         "dependent_tile_count_of_t_plus_1": control_count,
     }
+
+
+def check_peer_secrets(lines: Iterable[str], report: Report) -> None:
+    counts = Counter(lines)
+    for line, count in counts.items():
+        report.require("masked", count == 1, f"the {line} was sent {count} times")
+    report.figures["logged secrets of the peer paths"] = dict(
+        sorted(Counter(line.split()[0] for line in counts).items())
+    )
 
 
 def check_holders(

@@ -6,7 +6,8 @@ import privmm
 from audit.checks.report import PROMISES
 from privmm.testing import WorkerProfile
 
-SMALL_FLEET = ("--workers", 8, "--collusion-threshold", 2, "--shards", 1, "--sessions", 2, "--scale", 0.5)
+FLEET_SIZE = ("--workers", 8, "--collusion-threshold", 2, "--shards", 1, "--sessions", 2, "--scale", 0.5)
+SMALL_FLEET = (*FLEET_SIZE, "--data-path", "direct")
 KINDS = (
     "crash_after_acknowledgement",
     "crash_before_commit",
