@@ -1,5 +1,6 @@
 """A job that waits for disk space, result space, masks or workers blocks no other, and starts when it can."""
 
+import asyncio
 import os
 import subprocess
 import time
@@ -13,7 +14,8 @@ from privmm.config import Policy
 from privmm.coordinator import entropy_device, messages
 from privmm.coordinator.control.jobs import dispatcher, job_records, preemption, streams
 from privmm.coordinator.control.jobs.disk_space import compute_capacity
-from privmm.coordinator.control.jobs.link_rates import LinkRateKeeper
+from privmm.coordinator.control.jobs.job_planner import JobPlanner
+from privmm.coordinator.control.jobs.link_rates import BatchSize, LinkRateKeeper
 from privmm.coordinator.stored_masks import count_mask_bytes
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord
 from privmm.metadata.records import Chunk, JobRecord, SharingSetRecord
@@ -102,6 +104,15 @@ async def test_retried_job_with_result_space_regains_a_slot_from_those_that_wait
     await fail_plan(leader, leader.list_specs(jobs[0].run_id)[0])
     await wait_for_cause(leader, jobs[MAX_RUNNING_JOB_COUNT], "result space")
     await leader.wait_for_start(jobs[0].run_id, 1)
+
+
+async def test_job_with_a_near_deadline_waits_for_no_link_probe(leader, monkeypatch):
+    monkeypatch.setattr(LinkRateKeeper, "_probe_shards", lambda _: asyncio.Event().wait())
+    monkeypatch.setattr(JobPlanner, "estimate_new_batch", lambda *_: BatchSize(duration_s=1000.0))
+    inputs = await leader.create_inputs(SHAPE)
+    [held_job] = await leader.submit_jobs(inputs)
+    await leader.start_job(inputs, deadline_s=70)  # A probe of 3 s exceeds 4% of it.
+    assert not leader.list_specs(held_job.run_id)
 
 
 async def test_waiting_job_starts_when_the_threshold_is_lowered(leader):

@@ -25,7 +25,7 @@ from privmm.metadata.records import CoordinatorRecord
 from privmm.planning.cost_model import LinkRates
 
 _PROBE_FRACTION = 0.04
-"""Of the time that a batch's bytes take. A long batch gets the longest probe."""
+"""Of the time that a batch's bytes take, and of the time until a job's deadline. A long batch gets the longest probe."""
 _MIN_PROBE_S, _MAX_PROBE_S = 0.15, 3.0
 _MIN_PROBE_GROWTH_FACTOR = 2
 """A probe is repeated only by one that is this many times as long."""
@@ -72,7 +72,8 @@ class LinkRateKeeper:
             and duration_s < _MIN_PROBE_GROWTH_FACTOR * record.duration_s
         )
         is_large = batch.bytes_per_shard >= _MIN_BATCH_BYTES_PER_SHARD or duration_s == _MAX_PROBE_S
-        if is_current or not is_large or time.monotonic() < self._failed_at + _RETRY_DELAY_S:
+        is_urgent = duration_s > _PROBE_FRACTION * (job.record.deadline_at - time.time())
+        if is_current or not is_large or is_urgent or time.monotonic() < self._failed_at + _RETRY_DELAY_S:
             return False
         self._table.hold_job(job, _HOLD_KEY)
         if not self._worker_count:
