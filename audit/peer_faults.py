@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import time
 from collections.abc import Iterable
+from typing import Any
 
 from audit.compound_faults import CompoundFault
 from audit.outages import cut_links
@@ -46,7 +47,7 @@ class PeerFault(CompoundFault):
         """Every worker still reaches every coordinator."""
         hosts = self._shuffle_hosts()
         halves = hosts[: len(hosts) // 2], hosts[len(hosts) // 2 :]
-        topologies: list[Iterable[tuple[str, str]]] = [
+        topologies: list[list[Any]] = [
             [*itertools.permutations(hosts, 2)],
             [*itertools.product(*halves), *itertools.product(*reversed(halves))],
             [*itertools.product(*halves)],
