@@ -25,7 +25,7 @@ from privmm.metadata.records import CoordinatorRecord
 from privmm.planning.cost_model import LinkRates
 
 _PROBE_FRACTION = 0.04
-"""Of the time that a batch's bytes take, and of the time until a job's deadline. A long batch gets the longest probe."""
+"""Of the time that a batch's bytes take. A long batch gets the longest probe, if its deadline allows."""
 _MIN_PROBE_S, _MAX_PROBE_S = 0.15, 3.0
 _MIN_PROBE_GROWTH_FACTOR = 2
 """A probe is repeated only by one that is this many times as long."""
