@@ -86,6 +86,9 @@ A staggered liar costs 1.3 s and 12 cells' results, once. The plan had feared 14
 - **Timing results by the shard's median interval between frames.** A reviewing model showed that the last sender sets that median itself, and can hold a cell
   forever. The cell's other collectors now set the pace. That failed too where all of them collude, as workers that registered together did. So the pace is at most
   4 times the median of the shard's collectors, one sample a name, and collectors are chosen at random.
+  Simulated, a tenth that answer just in time now take the thin uplink from 30 s to 43 or 45. With the bound and consecutive collectors it took 133 s.
+- **That bound, when the link slows a hundredfold.** Honest collectors were late against finished ones. Now none is timed more strictly than the fastest of at least seven results
+  in transit. Timing by the slowest sibling (106 s against those liars), and resting only if the successor is faster, did not fix it.
 - **Resting a collector that needs over 40% of its timeout.** A tenth that answer just in time then cost the simulated thin uplink 52 s in place of 49 (29 when honest),
   and honest collectors were rested when the link slowed. It was dropped.
 - **A quorum of a tenth for resting a collector.** Thirty false accusers reached it as soon as one honest worker was away.

@@ -74,6 +74,13 @@ def test_no_dealing_is_forced_on_so_few_dealers_that_it_would_cost_many_direct_w
     assert not list_dealers(harness)
 
 
+def test_workers_that_registered_together_are_not_all_the_collectors_of_a_cell():
+    harness = Harness(100, has_peer_port=True)
+    harness.add_job("j", 50, paths=COLLECTED)
+    assert len(list_collectors(harness)) == 50
+    assert not any(set(keys[:4]) <= set(harness.keys[:10]) for keys in list_collectors(harness))
+
+
 def test_authors_keep_collected_pieces_until_the_cell_closes():
     harness, authors = start_collected_cell()
     assert not set(harness.list_cancelled()) & set(authors)

@@ -5,6 +5,7 @@ stops another's role: only a shard's own observation does, or the reports of a f
 """
 
 import math
+import random
 from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -28,14 +29,13 @@ class Dealing(NamedTuple):
 
 
 class PeerRoles:
-    def __init__(self, fleet: Fleet) -> None:
-        self._fleet = fleet
+    def __init__(self, fleet: Fleet, seed: int) -> None:
+        self._fleet, self._generator = fleet, random.Random(seed)
         self._reporters: dict[WorkerHistory, WorkerSet] = {}
         """The connected workers that have reported each name since its roles last stopped."""
         self._reserved_bytes = Counter[FleetWorker]()
         self._collectors: dict[Cell, list[FleetWorker]] = {}
         """Of each open cell that is collected, by prime."""
-        self._next_index = 0
         self._ported = self._stopped = self._late_collectors = NO_WORKERS
         self.update_at = 0.0
 
@@ -97,7 +97,7 @@ class PeerRoles:
         """Return the key of each prime's collector, and then the spares."""
         workers = self._choose_collectors(cell.a, cell.b) if cell.job.spec.paths.is_collected else []
         if collectors := workers[: cell.a.spec.prime_count]:
-            self._collectors[cell], self._next_index = collectors, collectors[-1].index + 1
+            self._collectors[cell] = collectors
         for worker in collectors:
             self._reserved_bytes[worker] += _get_collection_bytes(cell.a, cell.b)
         return [worker.key for worker in workers]
@@ -109,12 +109,14 @@ class PeerRoles:
     def _choose_collectors(self, a: Share, b: Share) -> list[FleetWorker]:
         """Return a worker for each prime and up to as many spares, or none if too few have the memory.
 
-        Workers take turns. A slow one collects only if the others are full, and one collects several primes
-        only if there are fewer workers than primes.
+        The choice is random, so that malicious workers that registered together do not share a cell. A slow
+        worker collects only if the others are full, and several primes only if there are too few workers.
         """
         refused = a.holders.sharing_set.refused | b.holders.sharing_set.refused
         candidates = self.find_peers() - self._late_collectors - refused
-        workers = sorted(self._fleet.iterate_workers(candidates, self._next_index), key=self._is_slow)
+        workers = list(self._fleet.iterate_workers(candidates))
+        self._generator.shuffle(workers)
+        workers.sort(key=lambda worker: (self._is_slow(worker), self._reserved_bytes[worker]))
         size_bytes, prime_count, chosen = _get_collection_bytes(a, b), a.spec.prime_count, list[FleetWorker]()
         for worker in workers * math.ceil(prime_count / max(1, len(workers))):
             needed_bytes = self._reserved_bytes[worker] + (chosen.count(worker) + 1) * size_bytes

@@ -27,12 +27,15 @@ from privmm.scheduling.window import Window
 
 
 class Scheduler:
-    def __init__(self, outbox: Outbox, first_id: int = 0) -> None:
-        """The IDs of cells and blocks count from `first_id`. No earlier scheduler may have used them."""
+    def __init__(self, outbox: Outbox, first_id: int = 0, seed: int = 0) -> None:
+        """The IDs of cells and blocks count from `first_id`. No earlier scheduler may have used them.
+
+        `seed` draws the collectors, so no worker should know it.
+        """
         self.traffic = defaultdict[str, Counters](Counters)
         """By run ID. The caller removes what it has reported."""
         self.fleet = Fleet()
-        self.peer_roles = PeerRoles(self.fleet)
+        self.peer_roles = PeerRoles(self.fleet, seed)
         self._shares = ShareTracker(self.fleet, self.peer_roles, outbox, self.traffic)
         self.window = Window(self.fleet, self._shares, self.peer_roles, outbox, first_id)
         self._queues = TaskQueues(self.fleet, self._shares, outbox)

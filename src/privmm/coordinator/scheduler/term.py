@@ -44,7 +44,7 @@ class Term:
         self._coordinator, self.epoch, self._send_to_main = coordinator, epoch, send_to_main
         self._loop = asyncio.get_running_loop()
         # Random, so that a piece for an earlier scheduler's cell matches none of this one's.
-        self._scheduler = Scheduler(self, secrets.randbits(30) << 32)
+        self._scheduler = Scheduler(self, secrets.randbits(30) << 32, secrets.randbits(128))
         self._registrations = registrations
         self._workers = WorkerLinks(self._scheduler, registrations.table, self._handle_event, send_to_main)
         registrations.start_epoch(self._workers)

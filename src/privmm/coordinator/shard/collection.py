@@ -166,7 +166,7 @@ class CollectedCell:
     def check_deadlines(self, now: float) -> None:
         if self.phase in (Phase.CHECKING, Phase.DONE):
             return
-        timeout_s = self._table.get_push_timeout_s(self)
+        timeout_s = self._table.get_push_timeout_s(self) if self._pending else 0.0
         late = [author for author in self._pending.values() if now > author.forwarded_at + timeout_s]
         for author in late:
             self._record_pushes(author)
@@ -360,8 +360,9 @@ class CollectedCell:
     def _set_deadlines(self) -> None:
         """The cell's other collectors share the shard's link, so the fastest of them sets each one's pace.
 
-        They may all collude, so the shard's other cells bound it.
+        They may all collude, so the shard's other cells bound it, unless those are all slow too.
         """
+        congested_s_per_byte = self._table.get_congested_s_per_byte()
         usual_s_per_byte = self._table.result_s_per_byte
         started = [item for item in self.collectors if item.received_bytes]
         for collector in self.collectors:
@@ -370,6 +371,7 @@ class CollectedCell:
             if collector.expected_sizes:
                 size_bytes = collector.received_bytes + collector.expected_sizes[0]
                 s_per_byte = min(min(paces, default=usual_s_per_byte), _MAX_PACE_FACTOR * usual_s_per_byte)
+                s_per_byte = max(s_per_byte, congested_s_per_byte)
                 collector.deadline = self._requested_at + _get_answer_timeout_s(size_bytes, s_per_byte)
 
     def _fetch_parts(self, authors: list[AuthorRecord]) -> None:

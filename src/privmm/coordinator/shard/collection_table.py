@@ -30,6 +30,8 @@ from privmm.scheduling.tuning import MALICIOUS_FRACTION, REPORT_QUORUM_FACTOR
 _WINDOW_CELL_COUNT, _WINDOW_BYTES = 2, 64 << 20
 """Results that are requested and unchecked stop at the later of these. A liar spoils no others."""
 _CHECK_INTERVAL_S = 0.25
+_MIN_CONGESTED_SENDER_COUNT = 7
+"""No single cell has this many collectors."""
 _MIN_PUSH_TIMEOUT_S, _PUSH_TIMEOUT_FACTOR = 0.5, 4
 _INITIAL_PUSH_LATENCY_S, _INITIAL_RESULT_S_PER_BYTE = 0.25, 5e-7
 
@@ -202,11 +204,21 @@ class CollectionTable:
         self._result_paces[collector.session.identity.name] = collector.s_per_byte
         self.result_s_per_byte = statistics.median_low(self._result_paces.values())
 
+    def get_congested_s_per_byte(self) -> float:
+        """Return the pace of the fastest result in transit, or 0 if its senders are few enough to collude."""
+        cells = (cell for cell in self.cells.values() if cell.phase is Phase.RECEIVING)
+        senders = [
+            item for cell in cells for item in cell.collectors if item.received_bytes and item.expected_sizes
+        ]
+        if len({item.session.key for item in senders}) < _MIN_CONGESTED_SENDER_COUNT:
+            return 0.0
+        return min(item.s_per_byte for item in senders)
+
     def get_push_timeout_s(self, cell: CollectedCell) -> float:
         """All authors may push at once, so the collector's link carries R parts before the last arrives."""
         transfer_s = cell.code.recovery_threshold * cell.part_bytes / cell.command.link_bytes_per_second
         latency_s = statistics.median_low(self._push_latencies_s.values() or [_INITIAL_PUSH_LATENCY_S])
-        queueing_s = QUEUED_BYTES * self.result_s_per_byte
+        queueing_s = QUEUED_BYTES * max(self.result_s_per_byte, self.get_congested_s_per_byte())
         return _MIN_PUSH_TIMEOUT_S + _PUSH_TIMEOUT_FACTOR * (transfer_s + latency_s + queueing_s)
 
     def _request_results(self) -> None:
