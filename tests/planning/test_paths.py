@@ -44,6 +44,13 @@ def test_the_times_of_links_and_shards_add_up_where_the_traffic_takes_the_coordi
     assert estimate.healthy_s > choice.estimate.healthy_s + 0.9 * estimate.trusted_cpu_s / fleet.shard_count
 
 
+@pytest.mark.parametrize(("cpu_fraction", "is_ignored"), [(0.9, True), (0.1, False)])
+def test_on_one_machine_a_probe_counts_only_if_the_cores_were_not_its_limit(cpu_fraction, is_ignored):
+    fleet = THIN_UPLINK._replace(shared_core_count=32, link_cpu_fraction=cpu_fraction)
+    unprobed_choice = plan_product(BATCH, fleet._replace(shard_rates=None))
+    assert (plan_product(BATCH, fleet) == unprobed_choice) == is_ignored
+
+
 def test_the_policy_peers_applies_to_a_tiny_job_but_collects_nothing_with_an_entropy_device():
     problem = Problem(Factor(10, 2, 10, 1), Factor(10, 2, 10, 1), 10, 4)
     fleet = THIN_UPLINK._replace(data_path="peers")

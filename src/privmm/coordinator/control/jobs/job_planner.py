@@ -97,9 +97,10 @@ class JobPlanner:
         """Return the size of the job's batch, or an empty one if the batch has its code already."""
         if job.plan or self._get_batch_key(job) in self._batch_codes or not (trial := self._try_plan(job)):
             return BatchSize()
-        job_count, estimate = trial[0].job_count, trial[1].estimate
-        size_bytes = job_count * (estimate.share_bytes + estimate.piece_bytes)
-        return BatchSize(job_count * estimate.healthy_s, size_bytes / self.summarize_fleet().shard_count)
+        job_count, estimate, fleet = trial[0].job_count, trial[1].estimate, self.summarize_fleet()
+        size_bytes = job_count * (estimate.share_bytes + estimate.piece_bytes) / fleet.shard_count
+        rate = min(fleet.shard_rates) if fleet.shard_rates and fleet.has_slow_coordinator_links else math.inf
+        return BatchSize(job_count * estimate.healthy_s, size_bytes, size_bytes / rate)
 
     def should_group_by_b(self, job: JobRecord) -> bool:
         """Whether the job belongs to a grid whose Bs exceed the workers' caches, while its As fit."""

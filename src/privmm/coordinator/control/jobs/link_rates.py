@@ -46,12 +46,14 @@ class BatchSize(NamedTuple):
 
     duration_s: float = 0.0
     bytes_per_shard: float = 0.0
+    link_s: float = 0.0
+    """What those bytes take at the slowest probed rate, if the links are slow."""
 
-    def get_probe_duration(self, rates: LinkRates | None) -> float:
+    @property
+    def probe_duration_s(self) -> float:
         if _PROBE_FRACTION * self.duration_s >= _MAX_PROBE_S:
             return _MAX_PROBE_S
-        link_s = self.bytes_per_shard / min(rates) if rates else 0.0
-        return min(_MAX_PROBE_S, _PROBE_FRACTION * link_s)
+        return min(max(_PROBE_FRACTION * self.link_s, _MIN_PROBE_S), _MAX_PROBE_S)
 
 
 class LinkRateKeeper:
@@ -64,7 +66,7 @@ class LinkRateKeeper:
     def hold_for_probe(self, job: ActiveJob, batch: BatchSize, worker_count: int) -> bool:
         """Return whether the job must wait for a probe. The end of the probe resumes it."""
         record = self._context.catalog.get(LinkRatesRecord, LINK_RATES_NAME)
-        duration_s = max(_MIN_PROBE_S, batch.get_probe_duration(record.shard_rates if record else None))
+        duration_s = batch.probe_duration_s
         is_current = (
             record is not None
             and time.time() < record.measured_at + _MAX_AGE_S
