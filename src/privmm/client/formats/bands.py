@@ -15,12 +15,13 @@ Band = Sequence[SpooledArray]
 
 def assemble_rows(bands: Sequence[Band], preferred_row_count: int) -> Generator[NDArray[Any]]:
     """Yield the rows of the matrix whose columns `bands` partition."""
-    height = 1 + READ_SIZE_BYTES // max(1, sum(band[0][:1].nbytes for band in bands))
-    if all(isinstance(array, np.ndarray) for band in bands for array in band):
-        height = min(height, preferred_row_count)  # A file is read in larger pieces.
+    # A file needs large reads. Smaller blocks stay in the cache, and the allocator reuses their pages.
+    read_height = 1 + READ_SIZE_BYTES // max(1, sum(band[0][:1].nbytes for band in bands))
+    height = min(read_height, preferred_row_count)
+    read_height -= read_height % height
 
     def slice_band(band: Band) -> Iterator[NDArray[Any]]:
-        return (array[start : start + height] for array in band for start in range(0, len(array), height))
+        return (array[row : row + read_height] for array in band for row in range(0, len(array), read_height))
 
     for parts in zip(*(regroup_rows(slice_band(band), height) for band in bands), strict=True):
         yield np.concatenate(parts, axis=1)

@@ -11,7 +11,6 @@ from privmm.client.formats import MatrixSource
 from privmm.client.formats.names import check_unique_names, format_names
 from privmm.client.formats.spools import Spool, SpooledArray
 from privmm.client.matching import INTERCEPT_PATTERN, get_row_order
-from privmm.client.scoring.factors import iterate_blocks
 from privmm.client.scoring.options import ScoringOptions
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import check_inner_dimension
@@ -69,7 +68,7 @@ class AlignedWeights:
         self.source = source
         self._width = 1 + _BAND_ENTRY_COUNT // max(1, feature_count, source.row_count or 0)
         self._bands: list[list[SpooledArray]] = [[] for _ in range(0, source.column_count, self._width)]
-        for block in iterate_blocks(source):
+        for block in source.iterate_blocks(1 + _BAND_ENTRY_COUNT // max(1, source.column_count)):
             for index, band in enumerate(self._bands):
                 band.append(spool.store_array(block[:, index * self._width : (index + 1) * self._width]))
         rows, indexes, intercept_rows = source.get_weight_axis(), list(range(source.row_count or 0)), []
