@@ -76,16 +76,24 @@ async def test_no_member_is_avoided_if_every_majority_has_a_slow_disk(
 
 
 @pytest.mark.parametrize(
-    ("leader_id", "has_quorum", "expected_count"), [("1", True, 5), ("1", False, 10), ("2", True, None)]
+    ("leader_id", "has_quorum", "voter_count", "expected_count"),
+    [
+        ("1", True, 3, 5),
+        ("1", False, 3, 10),
+        ("2", True, 3, None),
+        ("1", True, 1, None),
+        ("1", True, 2, None),
+    ],
 )
 async def test_stalled_leader_is_reported_and_sooner_if_its_reads_are_fast(
-    monkeypatch, leader_id, has_quorum, expected_count
+    monkeypatch, leader_id, has_quorum, voter_count, expected_count
 ):
     monkeypatch.setattr(write_probe, "HEDGE_DELAY_S", 2**-10)
     monkeypatch.setattr(write_probe, "MAX_LEADER_STALL_S", 10 * 2**-10)
     gateway = AsyncMock()
     gateway.find_quorum.return_value = has_quorum
     gateway.post.return_value = Mock(leader=leader_id, header=Mock(member_id="1"))
+    gateway.list_members.return_value = [Mock(is_learner=index >= voter_count) for index in range(3)]
     probe = write_probe.WriteProbe(Mock(gateway=gateway))
     await probe.close()
     probe.is_stalled.set()

@@ -58,7 +58,8 @@ class WriteProbe:
     async def wait_for_stalled_leader(self, url: str) -> None:
         """Return once the member at `url` leads, so that its heartbeats pass, but no write completes.
 
-        A stall counts twice while its linearizable reads are fast, which rules out congestion.
+        A stall counts twice while its linearizable reads are fast, which rules out congestion. None
+        counts while the other voters could elect no leader, as during the joins of a cold start.
         """
         gateway, stall_s = self._router.gateway, 0.0
         while stall_s < MAX_LEADER_STALL_S:
@@ -68,7 +69,8 @@ class WriteProbe:
             quorum, _ = await asyncio.gather(read, asyncio.sleep(HEDGE_DELAY_S))
             with contextlib.suppress(EtcdError):
                 status = await gateway.post(url, "maintenance/status", {}, StatusReply)
-                is_leader = status.leader == status.header.member_id
+                voter_count = sum(not member.is_learner for member in await gateway.list_members(url))
+                is_leader = status.leader == status.header.member_id and voter_count > 2
             is_same_stall = self.is_stalled.is_set() and self._started_at == started_at
             stall_s = stall_s + HEDGE_DELAY_S * (2 if quorum else 1) if is_leader and is_same_stall else 0.0
 
