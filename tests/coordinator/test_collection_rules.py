@@ -175,6 +175,14 @@ def test_a_collector_that_starts_fast_and_stalls_makes_no_other_late():
     assert cell.list_failed_keys() == ["1"]
 
 
+def test_the_latency_of_a_tiny_result_does_not_lengthen_later_timeouts():
+    cell = Cell(width=1).fill()
+    initial_timeout_s = cell.table.get_push_timeout_s(cell.cell)
+    cell.clock.run_until(lambda: False, 0.1)
+    assert cell.send_payload(0) and cell.send_payload(1)
+    assert cell.table.get_push_timeout_s(cell.cell) <= initial_timeout_s
+
+
 @pytest.mark.parametrize("is_forged", [False, True])
 async def test_a_forged_result_is_not_taken_for_a_product_beyond_its_declared_bound(is_forged):
     verifier = Mock(compute_block_errors=lambda _: np.array([is_forged]))

@@ -201,7 +201,10 @@ class CollectionTable:
         self._push_latencies_s[author.name] = self.get_time() - author.forwarded_at
 
     def record_result_pace(self, collector: CollectorRecord) -> None:
-        self._result_paces[collector.session.identity.name] = collector.s_per_byte
+        """The time of a result below QUEUED_BYTES is mostly latency, so it shows no slow link by itself."""
+        duration_s = collector.s_per_byte * collector.received_bytes
+        max_s_per_byte = max(_INITIAL_RESULT_S_PER_BYTE, duration_s / QUEUED_BYTES)
+        self._result_paces[collector.session.identity.name] = min(collector.s_per_byte, max_s_per_byte)
         self.result_s_per_byte = statistics.median_low(self._result_paces.values())
 
     def get_congested_s_per_byte(self) -> float:
