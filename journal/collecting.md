@@ -110,6 +110,10 @@ Over 400 simulated runs whose liars drop, delay, repeat and swap their messages 
 | A tenth accuses a collector while one honest worker is away | The honest collector was rested. |
 | After the first fix: a collector sends one frame fast, and stalls | Its honest siblings were late, and it was not. |
 | After the first fix: liars with consecutive indexes get whole cells, and pace each other | Batches of 29 and 113 s had not ended after 1,500 s. |
+| After the cap: the liars that are left in several small cells look like a congested link | By reading, their pace was unbounded again. Four simulated batches did not reach it. Cells with a finished collector no longer count. |
+
+A tenth that answer just in time still cost the simulated thin uplink 43 to 48 s against 30. On batches of 6 to 8 s with forced peer paths they cost 2.1 to 2.3 times.
+The cap alone left 140 s, so the random choice is needed too.
 
 The lesson is that a timeout must not come from those whom it times, or from a group small enough to be all liars.
 

@@ -209,3 +209,13 @@ def test_collectors_that_trickle_together_hold_a_cell_for_a_bounded_time():
         if not cell.list_failed_keys():
             assert cell.send_payload(0) and cell.send_payload(1)
     assert cell.clock.now < 1000
+
+
+def test_the_slow_collectors_of_many_cells_are_no_sign_of_congestion():
+    """Honest collectors finish first, so a window of small cells may have only malicious senders left."""
+    table = Cell().table
+    for cell_id in range(8):
+        finished = Mock(received_bytes=1, expected_sizes=[], s_per_byte=1e-8)
+        slow = Mock(received_bytes=1, expected_sizes=[1], s_per_byte=1.0)
+        table.cells[cell_id] = Mock(phase=Phase.RECEIVING, collectors=[finished, slow])
+    assert table.get_congested_s_per_byte() <= 1e-8

@@ -210,9 +210,9 @@ class CollectionTable:
     def get_congested_s_per_byte(self) -> float:
         """Return the pace of the fastest result in transit, or 0 if its senders are few enough to collude."""
         cells = (cell for cell in self.cells.values() if cell.phase is Phase.RECEIVING)
-        senders = [
-            item for cell in cells for item in cell.collectors if item.received_bytes and item.expected_sizes
-        ]
+        # Once a cell's honest collectors have finished, only its malicious ones may be left.
+        cells = (cell for cell in cells if all(item.expected_sizes for item in cell.collectors))
+        senders = [item for cell in cells for item in cell.collectors if item.received_bytes]
         if len({item.session.key for item in senders}) < _MIN_CONGESTED_SENDER_COUNT:
             return 0.0
         return min(item.s_per_byte for item in senders)
