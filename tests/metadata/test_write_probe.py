@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 import re
 from unittest.mock import AsyncMock, Mock
 
@@ -11,11 +12,23 @@ from privmm.coordinator.control.membership.leases import Lease
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.etcd import write_probe
 from privmm.metadata.etcd.gateway import EtcdGateway, StatusReply
-from tests.metadata.etcd_cluster import TIMEOUT_S
+from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster
 from tests.metadata.test_etcd_majority import cluster
 from tests.waiting import wait_until_async
 
 __all__ = ["cluster"]
+
+DELAY_SECOND_VOTER = """
+import asyncio
+from privmm.deploy.etcd import member
+
+async def verify_slowly(gateway, url, quorum_url, verify_copy=member.verify_copy):
+    if len(await gateway.list_members(quorum_url)) == 2:
+        await asyncio.sleep(6)
+    await verify_copy(gateway, url, quorum_url)
+
+member.verify_copy = verify_slowly
+"""
 
 
 def delay_fsyncs(monkeypatch, delays_s):
@@ -101,6 +114,15 @@ async def test_stalled_leader_is_reported_and_sooner_if_its_reads_are_fast(
     await wait_until_async(lambda: task.done() or gateway.find_quorum.await_count > 20)
     assert (gateway.find_quorum.await_count if task.done() else None) == expected_count
     task.cancel()
+
+
+async def test_seed_is_not_suspended_during_a_slow_join(tmp_path, monkeypatch):
+    """No write completes before the second voter has joined, which is no fault of the leader."""
+    (tmp_path / "sitecustomize.py").write_text(DELAY_SECOND_VOTER)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.start_nodes()
+        assert not any("etcd_leader_paused" in node.log_path.read_text() for node in cluster.nodes)
 
 
 async def test_lease_is_renewed_through_a_brief_stall_and_not_through_a_long_one():
