@@ -8,6 +8,8 @@ import os
 import re
 import shutil
 import signal
+import socket
+import struct
 import sys
 from pathlib import Path
 
@@ -85,6 +87,24 @@ def is_running(process):
         return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
     except psutil.NoSuchProcess:
         return False
+
+
+def is_socket_owner(process, local, remote):
+    """Look one socket up through sock_diag(7). A scan of /proc/net/tcp can stall the proxies for seconds."""
+    addresses = [socket.inet_aton(host) for host, _ in (local, remote)]
+    socket_id = struct.pack("!HH16s16sIq", local[1], remote[1], *addresses, 0, -1)
+    header = struct.pack("=IHHIIBBxxi", 72, 20, 1, 0, 0, socket.AF_INET, socket.IPPROTO_TCP, -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, 4) as netlink:
+        netlink.send(header + socket_id)
+        reply = netlink.recv(4096)
+    if struct.unpack_from("=H", reply, 4) != (20,):  # The socket has been closed.
+        return False
+    link = f"socket:[{struct.unpack_from('=I', reply, 84)[0]}]"
+    for path in Path(f"/proc/{process.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if os.readlink(path) == link:
+                return True
+    return False
 
 
 def save_revoked_names(cluster, names):
@@ -218,15 +238,13 @@ class EtcdCluster:
 
         @functools.cache
         def is_isolated():
-            """Reads the kernel's socket table, which is too slow for the event loop."""
-            return port == self.isolated_node.config.endpoint.etcd_peer_port or any(
-                connection.laddr == source for connection in self.isolated_process.net_connections("tcp4")
-            )
+            is_target = port == self.isolated_node.config.endpoint.etcd_peer_port
+            return is_target or is_socket_owner(self.isolated_process, source, (HOST, port))
 
         async def copy_bytes(source_reader, target_writer):
             with contextlib.closing(target_writer):
                 while data := await source_reader.read(1 << 16):
-                    if not (is_peer_port and self.isolated_node and await asyncio.to_thread(is_isolated)):
+                    if not (is_peer_port and self.isolated_node and is_isolated()):
                         target_writer.write(data)
 
         with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):

@@ -6,7 +6,7 @@ import functools
 
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.store import Write
-from tests.metadata.etcd_cluster import PROXIED_HOST, EtcdCluster
+from tests.metadata.etcd_cluster import HOST, PROXIED_HOST, EtcdCluster, is_socket_owner
 
 MAX_PACKET_BYTES = 1400
 
@@ -22,14 +22,14 @@ class SmallMtuCluster(EtcdCluster):
         def is_faulty_sender(is_reply):
             if is_reply:
                 return port == self.isolated_node.config.endpoint.etcd_peer_port
-            return any(item.laddr == source for item in self.isolated_process.net_connections("tcp4"))
+            return is_socket_owner(self.isolated_process, source, (HOST, port))
 
         async def copy_bytes(source_reader, target_writer, is_reply):
             is_stalled = False
             with contextlib.closing(target_writer):
                 while data := await source_reader.read(1 << 16):
                     if is_peer_port and self.isolated_node and len(data) > MAX_PACKET_BYTES:
-                        is_stalled |= await asyncio.to_thread(is_faulty_sender, is_reply)
+                        is_stalled |= is_faulty_sender(is_reply)
                     if not is_stalled:
                         target_writer.write(data)
 
