@@ -30,6 +30,7 @@ For the slow disk, moving etcd's leadership and the writes alone gave 2 jobs a s
 | Resign only through a peer | Built first. A node that reached no peer stayed registered, and jobs took 2.3 s instead of 0.2 s. So a lease now needs writes too. |
 | Repeat a pending write every 0.4 s | Built first. On a link of 1 Mbit/s the repetitions filled the log, and every lease expired. They now back off. |
 | Suspend for 2 s | Built first. Heartbeats that were queued on a slow link outlasted it, and no election followed. It is now 5 s. |
+| Suspend any stalled leader | Built first. An audit found that it suspended a cold start's only voter whenever a join took over 2.4 s, so the cluster never started. It now needs three voters. |
 | Avoid a slow disk for large chunks too | Rejected by reading: [the other two disks would fill](bugs/slow_link_verdict_fills_two_disks.md). |
 
 The cost is one log entry for each coordinator every 2 s, and one more for each follower's probe of the leader. Idle CPU time was not measured again.
@@ -92,3 +93,5 @@ On the idle VM, a leader's crash gave gaps of 2.4, 1.9 and 1.7 s with 2,000 work
 
 - The two tests of large packets are no longer expected failures. That of etcd's leader needs no repeated trials, which only served its strict failure.
 - `test_resignation.py` and `test_api_probe.py` mock the write probe in place of the last reply's time and the read. The bound of 5 s is unchanged.
+- `test_watch_and_writes_leave_a_silent_leader[partition]` failed in 4 of 6 runs on busy cores, and in 1 of 3 before these changes. Its proxy scanned all sockets of the machine to find each connection's owner,
+  which held the healthy members' connections for up to 6 s. It now looks up one socket, with the same fault, limits and assertions, and passed 12 of 12.
