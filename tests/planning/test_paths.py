@@ -26,12 +26,22 @@ def test_behind_a_thin_uplink_both_peer_paths_are_chosen_and_move_under_twice_th
         (BATCH, {"data_path": "direct"}),
         (BATCH, {"peer_count": 0}),
         (BATCH._replace(stores_masks=True), {}),
+        (BATCH, {"shard_rates": LinkRates(6e5, 6e5, 1.2e6)}),
         (BATCH, {"macs_per_second": 1e8}),
         (BATCH, {"link_bytes_per_second": 1e6, "shard_rates": None}),
         (BATCH, {"shared_core_count": 2, "shard_rates": LinkRates(1e8, 1e8, 1e8)}),
         (Problem(Factor(100, 2, 10, 1), Factor(100, 2, 10, 1), 100, 4), {}),
     ],
-    ids=["policy", "no ports", "entropy device", "slow CPUs", "slow links", "one small machine", "tiny job"],
+    ids=[
+        "policy",
+        "no ports",
+        "entropy device",
+        "timeouts",
+        "slow CPUs",
+        "slow links",
+        "one small machine",
+        "tiny job",
+    ],
 )
 def test_the_direct_path_stays_where_peers_are_unavailable_or_gain_nothing(problem, changes):
     assert plan_product(problem, THIN_UPLINK._replace(**changes)).workload.paths == DIRECT_PATHS

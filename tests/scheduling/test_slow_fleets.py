@@ -7,6 +7,7 @@ from benchmarks.hostile_fleet.scenarios import (
     LARGE_THREAD_COUNT,
     SLOWDOWN,
     Case,
+    build_coordinator_rates,
     build_jobs,
     build_profile,
     simulate_case,
@@ -92,3 +93,10 @@ def test_slowing_exactly_the_large_half_after_planning_costs_at_most_2x():
                 )
         durations_s.append(cluster.run_jobs(build_jobs(case)))
     assert durations_s[1] <= 2 * durations_s[0]
+
+
+@pytest.mark.xfail(strict=True, reason="pieces wait longer than the stall timeout", raises=AssertionError)
+def test_a_healthy_fleet_behind_coordinator_links_of_1_mb_per_second_keeps_its_plans():
+    case = CASES["cpu/grid/cold"].scale_rates(5)
+    settings = Settings(6, 6, coordinator_rates=build_coordinator_rates(1.3e7), data_path="direct")
+    assert simulate_case(settings, 60, case, "honest", 0)[1].new_plan_count == 0

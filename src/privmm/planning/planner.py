@@ -75,6 +75,8 @@ _CACHE_FRACTION = 0.9  # The rest holds shares in transit.
 _TRANSPOSITION_PENALTY = 1.15
 _STREAM_TRANSPOSITION_PENALTY = 2.0  # A transposed product has no row order, so it must be stored.
 _PEER_PATH_PENALTY = 1.05  # The direct path has fewer parts that can fail, so it wins a close comparison.
+_MIN_PEER_SHARD_BYTES_PER_SECOND = 1.6e6
+"""On a slower link, a collector's messages wait behind a send window for longer than their timeouts."""
 _CODE_CHANGE_PENALTY = 2.5  # A second code in a batch shares the other jobs' matrices twice.
 
 
@@ -211,6 +213,8 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
 def _list_optional_paths(problem: Problem, fleet: FleetSummary) -> list[Paths]:
     """With an entropy device, pads would weaken secrecy, and only the shards that can read it could deal."""
     if fleet.data_path != "auto" or not fleet.peer_count or problem.stores_masks:
+        return []
+    if (fleet.shard_bytes_per_second or math.inf) < _MIN_PEER_SHARD_BYTES_PER_SECOND:
         return []
     return [Paths(is_dealt=True), Paths(is_collected=True), Paths(is_dealt=True, is_collected=True)]
 

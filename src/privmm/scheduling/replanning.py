@@ -181,7 +181,8 @@ class PlanReviewer:
             return timeout_s
         # The workers that the cell needs may be downloading its shares, or those of other cells. In the worst
         # case, one link's speed is all that the shards have for the shares in transit.
-        s_per_byte = tuning.STALL_FACTOR / self._fleet.pace.link_bytes_per_second
+        link_rate = min(pace.link_bytes_per_second, cell.job.spec.shard_bytes_per_second or math.inf)
+        s_per_byte = tuning.STALL_FACTOR / link_rate
         transit_s = s_per_byte * self._shares.transit_bytes
         has_slow_links = self._policies[cell.job.spec.limit].has_slow_links
         if has_slow_links and not self._shares.in_transit <= {cell.a, cell.b}:
