@@ -30,6 +30,11 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [One entry point for the scheduler's events](scheduler-events.md)
 - [A pure state for sending shares, and the workers' CPU time for each byte](distributor-state.md)
 - [What traffic between workers costs](peer-traffic.md)
+- [The network among workers](peer-network.md), [dealing](dealing.md) and [collecting](collecting.md)
+- [Products that cross no link](locality.md)
+- [The peer paths on a fifth of the fleet](peer-paths-trial.md)
+- [Fair queuing among clients](fair-queuing.md)
+- [Coordinators that are slow, but alive](slow-coordinators.md)
 - [A run's identity, reuse and takeover](run-identity.md)
 
 ## Arithmetic and checks
@@ -41,6 +46,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [The task kernel at the night's real shape](kernel-night.md)
 - [Verification: how strong each check is, and what the privacy variants cost](verification.md)
 - [Rounding: a bound on the scores, and scales that nobody has to choose](rounding.md)
+- [Five primes for decimals at full width](five-primes.md)
 - [The tolerance of a score, and scales that a bad cohort cannot set](tolerance.md)
 
 ## Storage and the network
@@ -52,7 +58,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Failover between etcd members, and detecting a dead coordinator](etcd-failover.md)
 - [Starting an etcd member from a disk that may be old](etcd-rejoin.md)
 - [Deleting surplus copies of chunks](surplus-copies.md)
-- [Results that a majority of etcd's members agree on](etcd-majority.md)
+- [Results that a majority of etcd's members agree on](etcd-majority.md), and [a majority that holds copied damage](etcd-copied-damage.md)
 - [Backup and restore](backup.md)
 - [When the metadata store goes back](rollbacks.md)
 
@@ -63,6 +69,9 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Tables that are directories, two thread races, and remote files on fsspec](tables.md)
 - [Labels: refuse a pair without common names, in place of searching its values](labels.md)
 - [The input contract](contract.md), for [tables](contract-tables.md) and [containers](contract-containers.md)
+- [The client's CPU time and memory for wide inputs](wide-inputs.md)
+- [Long tables, streams, and cohorts with other columns](long-tables.md)
+- [From the product's blocks to probabilities](output-path.md)
 - [A version of the access state, and one live key for each name](access-version.md)
 - [Deployment: identities, local clusters and resumable batches](deployment.md)
 - [Access: the policy, roles, short certificates, revocation and retirement](access.md)
@@ -75,6 +84,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Auditing the promises under faults](faults.md)
 - [The audits](audit.md)
 - [Code review and fuzzing](review.md)
+- [Tests that the input contract superseded](superseded-tests.md)
 - [Review of durability](review-durability.md)
 - [Review of the fixes for wrong scores](review-scores.md)
 

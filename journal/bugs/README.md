@@ -22,27 +22,21 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [netcdf4_functions_crash](netcdf4_functions_crash.md) | Open. An attempt failed. |
 | [serial_revocation_blocks_restart](serial_revocation_blocks_restart.md) | Open. Its fix lost data, and was undone. |
 | [foreign_disk_with_old_list_blocks_start](foreign_disk_with_old_list_blocks_start.md) | Open. Its fix lost data, and was undone. |
-| [orphaned_blocks_take_reserved_space](orphaned_blocks_take_reserved_space.md) | Open. No fix was tried. |
 | [applied_index_flip_breaks_cold_start](applied_index_flip_breaks_cold_start.md) | Open. Its fix lost data, and was undone. |
 | [subsecond_job_misses_2x](subsecond_job_misses_2x.md) | Open, in the simulator. An attempt failed. |
 | [lead_main_process_growth](lead_main_process_growth.md) | It slows to about 0.2 MiB a minute. No leak is shown, and no bound. |
 | [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md) | Open in part: a revocation in a coordinator's own files. An attempt failed. |
 | [final_fault_record](final_fault_record.md) | Open, with no expected failure: missed deadlines under overload. |
-| [slow_member_delays_uploads](slow_member_delays_uploads.md) | Open. An attempt failed. Two fixes made it worse. |
 | [added_coordinator_reuses_live_name](added_coordinator_reuses_live_name.md) | Open in part: the first coordinator is down or frozen. |
 | [stopped_serial_skips_revocation_check](stopped_serial_skips_revocation_check.md) | Open. No fix was tried: it needs a new stored format. |
 | [interrupted_enrollment_uses_names](interrupted_enrollment_uses_names.md) | Open in part: SIGKILL. |
 | [wide_model_refuses_valid_grid](wide_model_refuses_valid_grid.md) | Open in part: three widths in a batch. |
-| [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) | Open. No fix was tried. |
-| [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) | Open. No fix was tried. |
-| [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) | Open in part: the stalled cells fill a shard's memory. |
 | [retire_hangs_without_data_links](retire_hangs_without_data_links.md) | Open in part: an open upload. |
 | [refused_duplicate_leaves_dead_voter](refused_duplicate_leaves_dead_voter.md) | Open. No fix was tried. |
 | [readded_duplicate_blocks_cold_start](readded_duplicate_blocks_cold_start.md) | Open in part: it needs an edit of `cluster.json`. |
 | [evacuation_waits_silently](evacuation_waits_silently.md) | Open in part: the wait cannot be cancelled. |
-| [oversized_weights_resent_for_each_stripe](oversized_weights_resent_for_each_stripe.md) | Open, except the dry run's bytes. No fix of the plans was tried. |
+| [oversized_weights_resent_for_each_stripe](oversized_weights_resent_for_each_stripe.md) | Open in part: a product that is larger than its inputs. |
 | [busy_shard_accept_queue_stalls_transfers](busy_shard_accept_queue_stalls_transfers.md) | Open. An attempt made it worse. |
-| [large_models_delay_older_job](large_models_delay_older_job.md) | Open. No fix was tried. |
 
 ## Ended by a redesign in 0.4.0
 
@@ -55,6 +49,8 @@ These entries describe the state at 0.3.3.
 | [The access state's version](../access-version.md), up to the limit that it states | [image_restore_readmits](image_restore_readmits.md), [empty_store_takes_lower_threshold](empty_store_takes_lower_threshold.md), [restored_registry_misses_renewed_certificate](restored_registry_misses_renewed_certificate.md) |
 | [A majority of etcd's members, and encrypted mask keys](../etcd-majority.md), up to the limit that it states | [unadvertised_etcd_listener](unadvertised_etcd_listener.md), [running_member_diverges_after_flip](running_member_diverges_after_flip.md) |
 | [The deletion of surplus copies](../surplus-copies.md) | [reboot_fills_disks](reboot_fills_disks.md), [restarted_drain_makes_third_copies](restarted_drain_makes_third_copies.md), [restore_killed_in_upload_fills_disks](restore_killed_in_upload_fills_disks.md), [unreadable_masks_block_matrix](unreadable_masks_block_matrix.md) |
+| [Coordinators that are slow, but alive](../slow-coordinators.md) | [orphaned_blocks_take_reserved_space](orphaned_blocks_take_reserved_space.md), [slow_member_delays_uploads](slow_member_delays_uploads.md), [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md), [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) |
+| [Fair queuing](../fair-queuing.md) | [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md), [large_models_delay_older_job](large_models_delay_older_job.md) |
 
 ## Loss of confirmed data
 
@@ -488,7 +484,7 @@ These entries describe the state at 0.3.3.
 - [failed_joins_renew_leases](failed_joins_renew_leases.md)
 - [interrupted_enrollment_uses_names](interrupted_enrollment_uses_names.md) (see above)
 - [restored_registry_misses_renewed_certificate](restored_registry_misses_renewed_certificate.md)
-- [slow_member_delays_uploads](slow_member_delays_uploads.md) (see above)
+- [slow_member_delays_uploads](slow_member_delays_uploads.md)
 - [sqlite_clean_stop_frees_reserve](sqlite_clean_stop_frees_reserve.md)
 - [stopped_serial_skips_revocation_check](stopped_serial_skips_revocation_check.md) (see above)
 - [submit_by_name_fails_during_overwrite](submit_by_name_fails_during_overwrite.md)
@@ -506,7 +502,7 @@ These entries describe the state at 0.3.3.
 - [complete_part_aborts_running_part](complete_part_aborts_running_part.md)
 - [correct_label_option_refused](correct_label_option_refused.md)
 - [data_array_ignores_attribute_labels](data_array_ignores_attribute_labels.md)
-- [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md) (see above)
+- [etcd_leader_drops_large_packets](etcd_leader_drops_large_packets.md)
 - [evacuation_waits_silently](evacuation_waits_silently.md) (see above)
 - [exclusion_views_stall_coordinator](exclusion_views_stall_coordinator.md)
 - [export_vocabulary_mapping_as_feature_names](export_vocabulary_mapping_as_feature_names.md)
@@ -526,11 +522,11 @@ These entries describe the state at 0.3.3.
 - [interrupted_thread_start](interrupted_thread_start.md)
 - [label_option_renames_container](label_option_renames_container.md)
 - [large_job_with_stored_masks_freezes_leaders](large_job_with_stored_masks_freezes_leaders.md)
-- [large_models_delay_older_job](large_models_delay_older_job.md) (see above)
+- [large_models_delay_older_job](large_models_delay_older_job.md)
 - [lazy_zarr_rewrite_missed_after_swap_or_rename](lazy_zarr_rewrite_missed_after_swap_or_rename.md)
 - [linked_zarr_subgroup_unreadable_coordinate](linked_zarr_subgroup_unreadable_coordinate.md)
 - [lost_masks_block_matrix](lost_masks_block_matrix.md)
-- [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md) (see above)
+- [memory_preemption_blocks_later_jobs](memory_preemption_blocks_later_jobs.md)
 - [mixed_unnamed_cohorts_share_models_twice](mixed_unnamed_cohorts_share_models_twice.md)
 - [moved_csv_outputs_fail_part_as_concurrent](moved_csv_outputs_fail_part_as_concurrent.md)
 - [moved_intercept_label_refused](moved_intercept_label_refused.md)
@@ -548,7 +544,7 @@ These entries describe the state at 0.3.3.
 - [numpy_import_race_fails_read](numpy_import_race_fails_read.md)
 - [one_column_csv_loses_first_rows](one_column_csv_loses_first_rows.md)
 - [open_zarr_array_denied_labels_dropped](open_zarr_array_denied_labels_dropped.md)
-- [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md) (see above)
+- [outgoing_mtu_black_hole_stops_jobs](outgoing_mtu_black_hole_stops_jobs.md)
 - [oversized_weights_resent_for_each_stripe](oversized_weights_resent_for_each_stripe.md) (see above)
 - [partition_key_loses_id_name](partition_key_loses_id_name.md)
 - [partition_key_skips_numeric_header_check](partition_key_skips_numeric_header_check.md)
@@ -718,7 +714,7 @@ These entries describe the state at 0.3.3.
 - [member_list_has_no_checksum](member_list_has_no_checksum.md)
 - [netcdf4_functions_crash](netcdf4_functions_crash.md) (see above)
 - [object_store_has_no_lock](object_store_has_no_lock.md)
-- [orphaned_blocks_take_reserved_space](orphaned_blocks_take_reserved_space.md) (see above)
+- [orphaned_blocks_take_reserved_space](orphaned_blocks_take_reserved_space.md)
 - [power_loss_after_join](power_loss_after_join.md)
 - [readers_fail_on_other_library_versions](readers_fail_on_other_library_versions.md)
 - [recover_frees_reserve_early](recover_frees_reserve_early.md)
