@@ -94,6 +94,7 @@ LATE_ADMISSION = {"admitted": create_admission(0, 3.2)}
         ("durable", {"x": create_event("fault", 5, details={"acknowledged_copy_count": 1})}),
         ("durable", {"x": create_event("copies", 5, {"1": 2, "2": 1}, required_count=2)}),
         ("durable", {"x": create_event("copies", 5, error="ClusterUnavailableError", required_count=1)}),
+        ("complete", {"x": create_event("copies", 5, {"1": 3}, required_count=2, max_count=2)}),
         ("revoked", {"x": create_event("fault", 5, details={"ports_serving_revoked_client": [7000]})}),
         ("durable", {"x": create_event("copies", 5, {"1": 0}, required_count=1)}),
         ("excluded", {"fault": create_event("fault", 5, duration_s=3), "x": create_admission(6, 6)}),

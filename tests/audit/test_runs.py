@@ -50,6 +50,14 @@ def test_promises_hold_under_compound_faults(run_audit, tmp_path):
     assert list_promises(run.stdout, "held") == PROMISES.keys() - {"fenced", "revoked"}
 
 
+def test_promises_hold_on_the_peer_paths(run_audit, tmp_path):
+    options = ("--data-path", "peers", "--kind", "wipe_peers", "--kind", "corrupt_collectors", "--faults", 2)
+    load = ("--sessions", 1, "--scale", 0.25, "--max-duration-s", 0.5)
+    run = run_audit("run", *FLEET_SIZE, *options, *load, "--output", tmp_path / "record")
+    assert run.returncode == 0, run.stdout + run.stderr
+    assert re.search(r"peer paths: {'pad': \d+, 'slice': \d+}", run.stdout), run.stdout
+
+
 def test_checker_catches_acknowledgement_with_one_copy(run_audit, tmp_path):
     options = ("--kind", "restart_with_empty_disk", "--faults", 3, "--timeout-s", 10)
     run = run_audit(

@@ -4,10 +4,13 @@ import msgspec
 import numpy as np
 import pytest
 
-from audit.checks.privacy import check_holders, check_rollbacks, check_shares
+from audit.checks.privacy import check_holders, check_peer_secrets, check_rollbacks, check_shares
 from audit.checks.report import Report
 from audit.history import Event
-from audit.shares import SAMPLE_LENGTH, ShareSummary
+from audit.shares import SAMPLE_LENGTH, ShareSummary, read_peer_summaries, summarize_directory
+from privmm.protocol.collecting_messages import Forward
+from privmm.protocol.dealing_messages import DealerTile
+from privmm.testing.peers import PeerRecord
 
 PRIME, THRESHOLD, POINTS = 4093, 3, (5, 17, 900, 4000)
 
@@ -118,3 +121,16 @@ def test_only_a_worker_that_was_paused_at_the_rollback_may_log_later(name, start
     pause = Event(kind="worker_fault", start=start, end=end, request={"names": [name]})
     check_rollbacks(messages, [5], report, [pause])
     assert set(report.violations) == promises
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+@pytest.mark.parametrize("kind", ["pad", "slice"])
+def test_repeated_secret_of_a_peer_path_is_reported(tmp_path, kind, is_repeated):
+    """The first log is summarized, and the second has a truncated line."""
+    for index, suffix in enumerate([b"\n", b'\n{"sender"']):
+        summarize_directory(tmp_path)
+        secret = bytes([0 if is_repeated else index]) * 32
+        fields = (Forward(index, secret, [], [], []), None) if kind == "pad" else (DealerTile(b"1"), secret)
+        (tmp_path / "5.peers").write_bytes(msgspec.json.encode(PeerRecord("shard", *fields)) + suffix)
+    check_peer_secrets(read_peer_summaries(tmp_path), report := Report())
+    assert report.check_counts["masked"] and bool(report.violations) == is_repeated

@@ -128,7 +128,7 @@ def test_job_that_fits_no_worker_says_so_and_blocks_no_other():
     with start_cluster(3, 1, worker_memory_bytes=1 << 14) as cluster:
         client = cluster.connect()
         unfit_job = submit_inputs(client, *(np.ones(shape, np.int64) for shape in ((1, 2**18), (2**18, 1))))
-        run_job(client, 0, (10, 20, 10))
+        run_job(client, 0, (260, 2, 260))  # Of the same size class: an express job would pass anyway.
         with pytest.raises(privmm.JobFailedError, match=f"workers that report {1 << 14} bytes of memory"):
             unfit_job.result(TIMEOUT_S)
 

@@ -225,9 +225,11 @@ def test_job_that_needs_a_silent_worker_keeps_a_cell_and_blocks_no_later_job(sha
         harness.add_job(f"later{index}", inner=100, group=(1 + index,), reused="ab")
         harness.advance(0.0 if index else 40.0 - delay_s)
         finish_later_job(harness, f"later{index}")
-    assert next(iter(window.cells)) == stalled_ids[0]
+    assert list(window.cells) == stalled_ids[:1]
     harness.deliver_pieces(["w0"])
     assert window.cells[stalled_ids[0]] not in window.incomplete
+    harness.advance(1.0)
+    assert len(window.jobs["stalled"].blocks) == len(stalled_ids)  # Those that it gave up are open again.
 
 
 def test_job_that_starts_together_with_a_stalled_one_is_not_blocked():
