@@ -126,6 +126,18 @@ def test_a_fleet_that_reaches_no_peer_gets_its_tiles_directly():
     mesh.check_tiles()
 
 
+def test_later_dealings_do_not_hide_that_too_many_dealers_are_silent():
+    """The answering dealers serve each new dealing, which says nothing of those that the first awaits."""
+    mesh = Mesh()
+    for worker in mesh.workers[:5]:
+        worker.peer_latency_s = 1000
+    recipients = mesh.workers[5:]
+    while not all(worker.direct_tiles for worker in recipients):
+        assert mesh.clock.now < 20  # The shard itself gives up only after 60 s.
+        mesh.order_share(recipients)
+        mesh.clock.run_until(lambda: False, 1)
+
+
 @pytest.mark.parametrize(("lost_count", "is_direct"), [(4, False), (5, True)])
 @pytest.mark.parametrize("is_sealed", [False, True])
 def test_dealers_may_be_lost_at_any_time(lost_count, is_direct, is_sealed):

@@ -44,6 +44,7 @@ class _Dealing:
     sealed: messages.DealingSealed
     subshare_size_bytes: int
     started_at: float = 0.0
+    progressed_at: float = 0.0
     dealers: list[Peer] = field(default_factory=list)
     """In the order in which they are asked. A dealer's index is its row of `subshares`."""
     asked_count: int = 0
@@ -79,7 +80,9 @@ class Recipient(PeerRole):
         """By name. The dealers that were late most recently are asked last."""
         self._ignored_until: dict[str, float] = {}
         self._unreported_names: set[str] = set()
-        self._progressed_at = 0.0
+        self._answered_at: dict[str, float] = {}
+        """By name. A dealing stalls only while the dealers that it awaits serve no other dealing either."""
+        self._connected_at = 0.0
 
     def allocate_subshares(self, row_count: int, size_bytes: int) -> Any:
         return np.empty((row_count, size_bytes), np.uint8)
@@ -116,11 +119,12 @@ class Recipient(PeerRole):
                 self._late_at[peer.name] = now
                 self._ask_dealers(dealing, 1)
             else:
-                dealing.points[row], self._progressed_at = peer.point, now
+                dealing.points[row] = peer.point
+                dealing.progressed_at = self._answered_at[peer.name] = now
             self._advance_dealing(dealing)
 
     def handle_first_connection(self, peer: Peer) -> None:
-        self._progressed_at = self._network.get_time()
+        self._connected_at = self._network.get_time()
 
     def handle_peer_loss(self, peer: Peer) -> None:
         for dealing in [item for item in self.dealings.values() if peer in item.awaited_rows]:
@@ -183,7 +187,8 @@ class Recipient(PeerRole):
 
     def _run_timer(self, dealing: _Dealing) -> None:
         now, timeout_s = self._network.get_time(), dealing.sealed.stall_timeout_s
-        idle_s = now - max(self._progressed_at, dealing.started_at)
+        answer_times = (self._answered_at.get(peer.name, 0.0) for peer in dealing.awaited_rows)
+        idle_s = now - max(self._connected_at, dealing.started_at, dealing.progressed_at, *answer_times)
         is_stalled = idle_s >= timeout_s and not dealing.is_rebuilding
         if is_stalled and idle_s >= 2 * timeout_s and dealing.asked_count == len(dealing.dealers):
             dealing.awaited_rows.clear()
