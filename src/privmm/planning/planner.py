@@ -214,7 +214,7 @@ def _list_optional_paths(problem: Problem, fleet: FleetSummary) -> list[Paths]:
     """With an entropy device, pads would weaken secrecy, and only the shards that can read it could deal."""
     if fleet.data_path != "auto" or not fleet.peer_count or problem.stores_masks:
         return []
-    if (fleet.shard_bytes_per_second or math.inf) < _MIN_PEER_SHARD_BYTES_PER_SECOND:
+    if fleet.shard_rates and min(fleet.shard_rates) < _MIN_PEER_SHARD_BYTES_PER_SECOND:
         return []
     return [Paths(is_dealt=True), Paths(is_collected=True), Paths(is_dealt=True, is_collected=True)]
 
