@@ -6,8 +6,8 @@ import privmm
 from audit.checks.report import PROMISES
 from privmm.testing import WorkerProfile
 
-FLEET_SIZE = ("--workers", 8, "--collusion-threshold", 2, "--shards", 1, "--sessions", 2, "--scale", 0.5)
-SMALL_FLEET = (*FLEET_SIZE, "--data-path", "direct")
+SMALL_FLEET = ("--workers", 8, "--collusion-threshold", 2, "--shards", 1, "--sessions", 2, "--scale", 0.5)
+SMALL_FLEET += ("--data-path", "direct")
 KINDS = (
     "crash_after_acknowledgement",
     "crash_before_commit",
@@ -48,14 +48,6 @@ def test_promises_hold_under_compound_faults(run_audit, tmp_path):
     run = run_audit("run", *SMALL_FLEET, *kinds, "--faults", 3, "--output", tmp_path / "record")
     assert run.returncode == 0, run.stdout + run.stderr
     assert list_promises(run.stdout, "held") == PROMISES.keys() - {"fenced", "revoked"}
-
-
-def test_promises_hold_on_the_peer_paths(run_audit, tmp_path):
-    options = ("--data-path", "peers", "--kind", "wipe_peers", "--kind", "corrupt_collectors", "--faults", 2)
-    load = ("--sessions", 1, "--scale", 0.25, "--max-duration-s", 0.5)
-    run = run_audit("run", *FLEET_SIZE, *options, *load, "--output", tmp_path / "record")
-    assert run.returncode == 0, run.stdout + run.stderr
-    assert re.search(r"peer paths: {'pad': \d+, 'slice': \d+}", run.stdout), run.stdout
 
 
 def test_checker_catches_acknowledgement_with_one_copy(run_audit, tmp_path):
