@@ -84,6 +84,7 @@ Twelve jobs on 300 workers of one machine took 40.6 and 43.6 s, alternated with 
 
 docs/scheduling.md has the simulated nights. 1,000 workers are 1.9x as fast as 300 by the last cohort's rate, and 2.3x by that of the last third of the jobs. Neither night was simulated to its end.
 The two complete nights of 300 workers predate the last change of the pads' price, which made such workers only deal.
+The hostile runs of both peer paths predate the random choice of collectors, and those of the thin uplink had few holders.
 With eight remote clients of 150 MB/s, 1,000 workers were only 1.6x as fast.
 
 ## What does not work
