@@ -83,6 +83,13 @@ def test_float32_bound_covers_large_scores_and_is_in_the_file(client):
     assert float(pq.read_schema("scores/a__m.parquet").metadata[b"privmm.error_bound"]) == summary.error_bound
 
 
+def test_float32_bound_covers_the_shortest_decimals_of_a_csv(client):
+    cohort = 2**27 + np.arange(1000)[:, None]
+    summary = client.run_batch({"a": cohort}, {"m": [[1]]}, "scores", output_dtype="float32", format="csv")
+    error = np.abs(np.loadtxt("scores/a__m.csv", ndmin=2) - cohort).max()
+    assert summary.error_bound / 2 < error <= summary.error_bound
+
+
 @pytest.mark.parametrize(
     ("weight", "options", "cause"),
     [(1e60, {}, "range of float32"), (1e4, {"tolerance": 1e-4}, "rounding to float32")],

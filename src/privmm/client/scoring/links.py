@@ -68,7 +68,8 @@ class ScoreTransform:
 
     def __init__(self, options: OutputOptions) -> None:
         self._options = options
-        self._max_magnitude = 1.0 if options.link else 0.0
+        self._max_magnitude = 0.5 if options.link else 0.0
+        """Of the scores so far. Below 1, float32's spacing is at most that at 0.5, and 1 is exact."""
 
     def transform_block(self, scores: Floats) -> NDArray[Any]:
         """`scores` may be overwritten."""
@@ -88,7 +89,8 @@ class ScoreTransform:
         # The logistic function's slope is at most 1/4.
         bound = score_bound / 4 + 8 * EPSILON if self._options.link else score_bound
         if self._options.output_dtype == "float32":
-            bound += self._max_magnitude * 2.0**-24 + float(_FLOAT32.smallest_subnormal)
+            # The rounding adds up to half of the spacing, and the shortest decimal in a text format as much.
+            bound += self._max_magnitude * float(_FLOAT32.eps) + float(_FLOAT32.smallest_subnormal)
         return float(bound)
 
     def find_refusal(self, error_bound: float | None, tolerance: float | None) -> str | None:
