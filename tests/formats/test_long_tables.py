@@ -103,3 +103,8 @@ def test_table_that_changes_after_its_labels_were_read_is_refused(changed):
 
 def test_table_without_rows_is_an_empty_matrix():
     assert read_matrix(CELLS.iloc[:0], **LONG)[0] == []
+
+
+def test_code_in_ignore_columns_is_refused(store_cells):
+    with pytest.raises(InvalidInputError, match=r"ignore_columns lists the code 'b'"):
+        read_matrix(store_cells(CELLS), ignore_columns=["b"], **LONG)

@@ -60,6 +60,12 @@ class LongTable:
         if "labels" not in cache:
             cache["labels"] = self._collect_labels()
         self._rows, self._columns, self._cell_count = cache["labels"]
+        for name in convert_to_list(options.get("ignore_columns")):
+            if str(name) in self._columns:
+                raise InvalidInputError(
+                    f"ignore_columns lists the code {name!r} of {self._description}, but cannot leave out "
+                    "a code of a long table. Remove the code's rows instead."
+                )
 
     def create_reader(self) -> MatrixReader:
         row_ids, names = list(self._rows), list(self._columns)
