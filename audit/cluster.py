@@ -11,9 +11,10 @@ from audit.network import Network, run_command
 from privmm import machine
 from privmm.config import GIB, Endpoint
 from privmm.deploy.deployment import DEFAULT_CLIENT_NAME, ClusterSettings, Deployment, get_profile_path
-from privmm.deploy.local.nodes import LOG_DIRECTORY, CoordinatorNode, Node, WorkerNode
+from privmm.deploy.local.nodes import LOG_DIRECTORY, CoordinatorNode, WorkerNode
 from privmm.deploy.local.supervisor import Supervisor
 from privmm.private_files import lock_directory
+from privmm.protocol.identity import Role
 
 DISK_SIZE = "size=50%"
 _PORT = 7000
@@ -67,7 +68,7 @@ class AuditCluster:
         self.workers, self.spare_workers = workers[:worker_count], workers[worker_count:]
         self.deployment.enroll_nodes("worker", {worker.name: None for worker in workers})
         for worker in workers:
-            self._write_config(worker)
+            self._write_config("worker", worker.name, worker.config_path)
         for name in names:
             self._create_coordinator(name)
         for coordinator in self.coordinators:
@@ -98,18 +99,18 @@ class AuditCluster:
 
     def _write_configs(self) -> None:
         for node in (*self.coordinators, *self.workers, *self.spare_workers):
-            self._write_config(node)
-        self.deployment.write_config("client", DEFAULT_CLIENT_NAME, self.profile_path.parent)
+            self._write_config(node.role, node.name, node.config_path)
+        self._write_config("client", DEFAULT_CLIENT_NAME, self.profile_path)
 
-    def _write_config(self, node: Node) -> None:
-        """Replace the file atomically, because the node may be starting."""
+    def _write_config(self, role: Role, name: str, path: Path) -> None:
+        """Replace the file atomically, because a node or a batch's consumer may be starting."""
         staging_directory = self.directory / "staging"
         staging_directory.mkdir(exist_ok=True)
-        defaults = {"peer_port": 0} if node.role == "worker" and self.fleet.data_path != "direct" else {}
-        self.deployment.write_config(node.role, node.name, staging_directory, **defaults)
-        temporary_path = node.config_path.with_suffix(".tmp")
-        shutil.move(staging_directory / node.config_path.name, temporary_path)
-        temporary_path.replace(node.config_path)
+        defaults = {"peer_port": 0} if role == "worker" and self.fleet.data_path != "direct" else {}
+        self.deployment.write_config(role, name, staging_directory, **defaults)
+        temporary_path = path.with_suffix(".tmp")
+        shutil.move(staging_directory / path.name, temporary_path)
+        temporary_path.replace(path)
 
     def _create_supervisor(self, name: str) -> Supervisor:
         log_path = self.directory / LOG_DIRECTORY / f"fork-server-{name}.log"
