@@ -1,5 +1,44 @@
 # The audits
 
+## Dealers and collectors
+
+A model that wrote none of the product listed [the promises](../audit/promises.md), added eight kinds of faults among workers, and ran the audit.
+Up to three runs shared six cores of a machine whose load average was 60 to 270, so no time here measures the product's speed.
+Each run stopped at its time limit. T was 2. Beside the 103 scheduled faults, 610 faults of workers ran in the background.
+
+| commit | seed | data path | workers | kinds | requests | products | faults | violations |
+|---|---|---|---|---|---|---|---|---|
+| `0cb16f2e` | 101 | direct | 20 | the earlier 33 | 6,329 | 807 | 15 | The last fault never ended: 1 |
+| `0cb16f2e` | 102 | `peers` | 20 | among workers | 2,537 | 369 | 4 | none, but a job took 92 s: 2 and 3 |
+| `fdead2e3`, with the fixes of 1 and 2 | 103 | `peers` | 20 | among workers | 3,599 | 536 | 6 | none, but a job took 104 s: 3 |
+| `26cd7510`, with a log line | 103 | `peers` | 20 | a partition | 1,198 | 179 | 1 | none |
+| `96ca5763` | 104 | `auto` | 12 | all 41 | 15,549 | 2,422 | 41 | One batch did not start: 4 |
+| `26cd7510` | 105 | `peers` | 12 | 29 of all | 8,957 | 1,409 | 29 | none |
+| `26cd7510`, with the fix of 3 | 103 | `peers` | 20 | partitions and pauses | 4,373 | 637 | 7 | none. The longest job took 40 s. |
+
+No run lost data, delivered a wrong product, excluded an honest worker or repeated a secret. `auto` chose no peer path for these small jobs.
+
+1. **A cold start never ended.** The seed is the only voter until a second has joined, so its coordinator refuses to write. The new write probe took that for a stalled leader,
+   and suspended the seed after 2.4 s, which aborted the join: 35 times in four minutes, until the run was stopped. Any join of over 2.4 s does that, also in a new cluster.
+   Only a leader of three or more voters is now suspended, since fewer can elect no other.
+2. **A tiny result lengthened every timeout of collecting.** A shard took its latency for a pace, and multiplied that by 1 MB. A result of a few bytes after 0.1 s
+   gave a push timeout of 29 hours. On ten workers, one silent peer then cost a job 14 s instead of 0.4 s. A small result can no longer make the pace slower than its initial value, unless it took over 0.5 s.
+3. **Other dealings hid a stalled one.** I first blamed the long jobs on 2 alone, and then on the push timeouts, but a log line showed those at 3 to 5 s.
+   A recipient counted any subshare as progress, so under load a dealing with too many silent dealers waited for the shard's 60 s. It now counts only its own subshares and those of the dealers that it awaits:
+   15 s instead of 62 s in the test. Counting the subshares of all earlier dealings was rejected on paper: each one's requests to its spares would delay the next by 3 s.
+   The thin uplink was not measured again with this rule.
+4. **The audit's own fault.** It rewrote the client's profile in place during `replace_coordinator`, and a starting batch read an empty file. It now replaces the file atomically.
+
+A partition among workers still costs much time. With all 12 workers silent to each other, a job took 7 s if it was dealt, and up to 35 s if it was collected,
+because each cell tries its spare collectors in turn, and each new dealing waits again. A shard could remember that most of its dealings or collectors have just failed. That is not built.
+
+`test_unreadable_input_and_oversized_product...` failed intermittently because of the product. The new probe of the links held a job with `deadline_s=3` for 3.1 to 3.3 s,
+where 0.3.3 named the full disks within 0.07 s. No job now waits for a probe that exceeds 4% of the time until its deadline.
+
+The chunks have no single reconciler. Each run now ends by checking that repair and trimming leave every matrix on exactly two disks. It counts a matrix's best-replicated chunk, and no product.
+A run on the peer paths took 119 CPU-seconds as a test, so the tests run the audit only with `--data-path direct`, as before.
+Not covered: 300 workers, slow disks, a wrong MTU, several credentials, and a client on a coordinator's machine.
+
 ## Rollbacks
 
 The audit gained [five faults](rollbacks.md#the-audit), for 33 kinds. A run of all of them (commit `395b4b1`, seed 31, 12 workers, 9,396 succeeded jobs, 256 batches)

@@ -80,6 +80,13 @@ A stalled job without a cell could not report its stall, so the review of jobs n
 | `test_commit_confirms_the_copies_that_its_receipts_name` | It waits for the first inventories, whose repair made a third copy in 9 of 120 runs, and now in none of 100. |
 | `test_image_restore_without_running_workers_serves_no_revoked_client_or_used_token` | The revoked client gets 403, not 503. |
 
+A model that wrote none of these changes checked them, and found two weaker than before. Both are strict again, and pass:
+
+- The stalled job's test no longer showed that all other cells close, or that the job gets its released blocks back.
+- The job beside the one that fits no worker had become an express job, which passes any other. It is in the same size class again.
+
+The two deleted tests and the intervals pinned rules that no longer exist. The last two rows are as strict as before.
+
 ## Limits
 
 - A size class still precedes all larger ones, until half of their deadline. Users of one credential are one client.
