@@ -46,3 +46,12 @@ That option could hide a forgotten `intercept`, or a feature that was read as th
 
 - `test_batch_refuses_a_one_pass_stream` now expects the scores.
 - `test_outputs_and_failures_are_those_of_separate_jobs` expects one pack for two orders of columns, where it expected two.
+
+## Review
+
+A second model, which wrote none of this, compared the scores with NumPy and pandas. output-path.md describes its random batches. It also tried stored matrices on either side,
+a long table of 2.4 million shuffled rows, and 14 interrupted batches that were resumed with another set of cohorts. All scores were within the reported bound.
+
+**One ignored option.** `ignore_columns` had no effect on a long table. With `missing_features`, a code that the user had listed there still counted in the scores. It is now refused.
+
+The rewritten tests are as strict as before, but the one-pass stream had been the only test of two reads with different row counts. `test_function_that_returns_fewer_rows_is_refused` replaces it.

@@ -106,3 +106,19 @@ That would have shown a gain that does not exist. Only 10,000 rows were run, sin
 ## Tests
 
 None was deleted. `test_estimates.py` patches `process_time` in place of `monotonic`, and expects the density that `_time_reading` now returns.
+
+## Review
+
+A second model, which wrote none of this, compared the outputs of a four-worker cluster with NumPy and pandas. It ran 67 random batches three times each, and changed the cohorts,
+the parts and the output options between the runs. They had permuted and missing columns, long tables, packs and outliers.
+
+**One wrong bound.** A float32 score in a CSV was off by up to twice the reported bound. Its shortest decimal identifies the float32, but read as float64 it is up to half of the spacing from it.
+The first test had only probabilities, whose bound happened to be twice their rounding. The bound now has the whole spacing, in every format. Writing the float64 digits would have doubled the file.
+
+Nothing else was wrong in these further cases:
+
+- Outliers at 9,000 features, and a misprediction of 30,000 x 80 scores with the prediction unpatched.
+- Ties in four rankings of decimal scores. Rounding can still separate equal true scores, which docs/cli.md now says. It also says that float32 loses scores below 1e-38.
+- Parquet files of 0 to 300 rows with long, empty and non-ASCII IDs, in several row groups, read with Arrow, Polars and DuckDB.
+
+The changed tests are as strict as before. No product was of full size, and no node failed.

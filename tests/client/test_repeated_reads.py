@@ -108,3 +108,10 @@ def test_function_that_returns_another_model_is_refused(client, monkeypatch):
     scores, summary = score_batch(client, {"a": COHORT}, {"m": lambda: MODEL * next(multipliers)})
     [cause] = summary.failures.values()
     assert scores == {} and "two reads differ in their float64 values" in cause
+
+
+def test_function_that_returns_fewer_rows_is_refused(client):
+    cohort, row_counts = pd.concat([COHORT] * 40, ignore_index=True), iter(range(100, 0, -1))
+    scores, summary = score_batch(client, {"a": lambda: cohort[: next(row_counts)]}, {"m": MODEL})
+    [cause] = summary.failures.values()
+    assert scores == {} and "two reads differ in their row count" in cause
