@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from privmm.coordinator import messages
 from privmm.coordinator.control.jobs import blocked_jobs, disk_space, dispatcher, job_records
 from privmm.coordinator.control.jobs.link_rates import LinkRateKeeper
+from privmm.errors import ClusterUnavailableError
 from privmm.metadata.records import JobRecord
 from privmm.protocol.counters import Counters
 from privmm.scheduling import events
@@ -301,3 +302,24 @@ async def test_stopped_job_that_waits_for_space_releases_its_uncommitted_blocks_
     set_free_bytes(leader, 1.03 * PRODUCT_BYTES)
     await run_reviews(leader)
     assert (await leader.wait_until(lambda: job.run)).plan_id == plan_id
+
+
+async def test_job_restarts_if_a_timed_out_renewal_of_its_plan_id_is_applied_late(leader, monkeypatch):
+    """The blocks of the former plan ID would be dropped and deleted until the job's deadline."""
+    set_free_bytes(leader, 1.03 * PRODUCT_BYTES)
+    job = await submit_job(leader)
+    assert await wait_for_decision(leader, job)
+    with monkeypatch.context() as patch:
+        patch.setattr(leader.catalog, "transact", transact := AsyncMock(side_effect=ClusterUnavailableError))
+        set_free_bytes(leader, 0.5 * PRODUCT_BYTES)
+        await run_reviews(leader)
+        await leader.wait_until(lambda: transact.await_count)
+        set_free_bytes(leader, 1.03 * PRODUCT_BYTES)
+        await run_reviews(leader)
+        stale_run = await leader.wait_until(lambda: job.run)
+    assert await leader.catalog.transact(*transact.await_args.args)
+    assert job.run != stale_run
+    spec = await leader.wait_for_start(job.record.run_id, 2)
+    for index in spec.block_indexes:
+        leader.report_block(spec, index)
+    await leader.wait_until(lambda: leader.get_job(job.record.id).state == "succeeded")

@@ -269,6 +269,8 @@ class Dispatcher:
                 delay_s = 2 * job.retry_delay_s if job.is_failing else RETRY_DELAY_S
                 job.retry_delay_s, job.progress_at_retry = min(delay_s, _MAX_RETRY_DELAY_S), progress
                 self._table.delay_job(job, get_plan_failure(record), job.retry_delay_s)
+            elif job.run and record.plan and record.plan.id != job.run.plan_id:
+                self._table.requeue_job(job)  # A write that had timed out. No block of `job.run` can commit.
         elif not record.is_terminal:
             self._add_job(record)
 
