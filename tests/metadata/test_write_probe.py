@@ -12,6 +12,7 @@ from privmm.coordinator.control.membership.leases import Lease
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.etcd import write_probe
 from privmm.metadata.etcd.gateway import EtcdGateway, StatusReply
+from privmm.metadata.etcd.processes import MemberMetrics
 from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster
 from tests.metadata.test_etcd_majority import cluster
 from tests.waiting import wait_until_async
@@ -86,6 +87,31 @@ async def test_no_member_is_avoided_if_every_majority_has_a_slow_disk(
     await cluster.open_store()
     await wait_until_async(lambda: len(urls) > 18)
     assert "etcd_member_slow" not in caplog.text
+
+
+async def test_coordinators_at_both_ends_of_a_slow_link_do_not_keep_moving_the_leadership(monkeypatch):
+    """Each finds the other's member slow. A transfer renews all leases, so none would ever expire."""
+    leader_ids, clock = ["a"], Mock(return_value=0.0)
+
+    async def read_metrics(gateway, urls):
+        return {key: MemberMetrics(key, gateway.delays_s[key], 0, 0, key == leader_ids[-1]) for key in urls}
+
+    def create_probe(**delays_s):
+        post = AsyncMock(side_effect=lambda url, path, request, _: leader_ids.append(request["targetID"]))
+        ids, gateway = set(delays_s), Mock(delays_s=delays_s, post=post)
+        router = Mock(gateway=gateway, member_urls=ids, voter_ids=ids, slow_ids=set(), diverged_ids=set())
+        return write_probe.WriteProbe(router)
+
+    monkeypatch.setattr(write_probe, "read_member_metrics", read_metrics)
+    monkeypatch.setattr(write_probe, "time", Mock(monotonic=clock))
+    probes = [create_probe(a=0.001, b=0.3, c=0.01), create_probe(a=0.3, b=0.001, c=0.01)]
+    for probe in probes:
+        await probe.close()
+    for time_s in range(100):
+        clock.return_value = time_s
+        for probe in probes:
+            await probe._avoid_slow_members()
+    assert leader_ids == list("ababa")
 
 
 @pytest.mark.parametrize(

@@ -40,6 +40,7 @@ from privmm.metadata.etcd.gateway import (
 )
 from privmm.metadata.etcd.router import EtcdRouter
 from privmm.metadata.etcd.store import EtcdStore
+from privmm.metadata.etcd.write_probe import MINIMUM_TRANSFER_INTERVAL_S
 from privmm.metadata.records import RetirementRecord
 from privmm.runtime import run_until_stopped
 
@@ -58,8 +59,6 @@ ISOLATION_TIMEOUT_S = 30.0
 VERIFICATION_INTERVAL_S = 600.0
 STUCK_JOIN_DURATION_S = 10.0
 """A learner that stays this long may have refused this member's database, which is then verified early."""
-MINIMUM_TRANSFER_INTERVAL_S = 60.0
-"""Between leadership transfers after failed joins. Each renews all leases, so this exceeds their TTLs."""
 ELECTION_PAUSE_S = 5.0
 """An election takes 1 s, once the heartbeats that are queued on a slow link have arrived."""
 MAXIMUM_FAILED_SEED_COUNT = 3

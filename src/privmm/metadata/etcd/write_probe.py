@@ -23,6 +23,8 @@ MAX_LEADER_STALL_S = 4.5
 MIN_SLOW_DELAY_S = 0.15
 SLOW_DELAY_FACTOR = 4.0
 MIN_SLOW_SAMPLE_COUNT = 3
+MINIMUM_TRANSFER_INTERVAL_S = 60.0
+"""Between repeated transfers of etcd's leadership. Each renews all leases, so this exceeds their TTLs."""
 _WRITE_REQUEST = {"key": b"etcd/probe/".ljust(2048, b"0")}
 """It exceeds an MTU of 1,500 bytes. Each member keeps up to 15,000 log entries in memory."""
 
@@ -40,6 +42,8 @@ class WriteProbe:
         """By member ID: the mean of its last sample that had any."""
         self._slow_counts = Counter[str]()
         """By member ID: the consecutive samples in which it was slow."""
+        self._transfer_allowed_at: dict[str, float] = {}
+        """By the leader's member ID. The coordinators at both ends of a slow link find each other slow."""
         self._tasks = [
             asyncio.create_task(self._repeat_writes()),
             asyncio.create_task(self._repeat_samples()),
@@ -135,7 +139,10 @@ class WriteProbe:
             _logger.warning("etcd_member_slow", extra=details)
             router.request_probe()
         router.slow_ids = slow_ids
-        for leader in (self._metrics[key] for key in slow_ids if self._metrics[key].is_leader):
-            request = {"targetID": min(delays_s.keys() - router.diverged_ids, key=delays_s.__getitem__)}
-            with contextlib.suppress(EtcdError):
-                await router.gateway.post(leader.url, "maintenance/transfer-leadership", request, Reply)
+        for member_id in slow_ids:
+            member = self._metrics[member_id]
+            if member.is_leader and time.monotonic() >= self._transfer_allowed_at.get(member_id, 0.0):
+                request = {"targetID": min(delays_s.keys() - router.diverged_ids, key=delays_s.__getitem__)}
+                with contextlib.suppress(EtcdError):
+                    await router.gateway.post(member.url, "maintenance/transfer-leadership", request, Reply)
+                    self._transfer_allowed_at[member_id] = time.monotonic() + MINIMUM_TRANSFER_INTERVAL_S
