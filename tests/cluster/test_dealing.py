@@ -103,5 +103,6 @@ def test_newcomers_get_dealt_shares_with_z_from_an_entropy_device(tmp_path):
         wait_until(lambda: len(list_worker_names(client, "active")) == 5)
         status = check_result(client.submit(*inputs), expected)
         check_is_dealt(status)
-    audit_zero_shares(load_shares(tmp_path), 2)
+    audit_zero_shares(shares := load_shares(tmp_path), 2)
+    assert len({share.point for share in shares}) == len({share.worker_name for share in shares})
     assert all(any(tmp_path.glob(f"{worker.name}/*.npz")) for worker in cluster.workers[5:])

@@ -4,11 +4,15 @@ import asyncio
 import contextlib
 import functools
 
+import pytest
+
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.store import Write
 from tests.metadata.etcd_cluster import HOST, PROXIED_HOST, EtcdCluster, is_socket_owner
 
 MAX_PACKET_BYTES = 1400
+TRIAL_COUNT = 10
+"""A busy machine can cause an election, which ends the fault. The first trial without one ends the test."""
 
 
 class SmallMtuCluster(EtcdCluster):
@@ -44,11 +48,16 @@ class SmallMtuCluster(EtcdCluster):
 
 async def test_writes_continue_if_the_leader_cannot_send_large_packets(tmp_path):
     writes = [Write("data/large", bytes(4 * MAX_PACKET_BYTES))]
-    async with SmallMtuCluster(tmp_path, is_proxied=True) as cluster:
-        await cluster.start_nodes()
-        store = await cluster.open_store()
-        assert await store.transact({}, writes)
-        await cluster.isolate_node((await cluster.sort_by_leadership())[0])
-        with contextlib.suppress(ClusterUnavailableError):  # A failover may take two operation timeouts.
-            await store.transact({}, writes)
-        assert await store.transact({}, writes)
+    for trial_index in range(TRIAL_COUNT):
+        (directory := tmp_path / str(trial_index)).mkdir()
+        async with SmallMtuCluster(directory, is_proxied=True) as cluster:
+            await cluster.start_nodes()
+            store = await cluster.open_store()
+            assert await store.transact({}, writes)
+            await cluster.isolate_node(leader := (await cluster.sort_by_leadership())[0])
+            with contextlib.suppress(ClusterUnavailableError):  # A failover may take two operation timeouts.
+                await store.transact({}, writes)
+            assert await store.transact({}, writes)
+            if "etcd_leader_paused" in leader.log_path.read_text():
+                return
+    pytest.fail(f"all {TRIAL_COUNT} trials passed without a pause of the leader, so the fault had no effect")
