@@ -96,3 +96,7 @@ Each of these was wrong about the system, and its replacement asserts as much.
 
 - The tests of a worker without a peer port, and of newcomers, expected shares on workers that the job did not need. Both now leave only 2T + 1 workers.
 - The test of dealers that read nothing used dealings of one tile, which never wait for a dealer. It now uses two.
+
+A second model compared them with their earlier versions. The newcomers' test no longer required a different point for each worker, and now does again. That of the portless worker has one
+such worker instead of four, but also checks its messages. The first version of the third test was never committed; its dealings do have two tiles.
+One more test changed with the memory rule: `test_honest_dealers_send_no_spare_subshare_*` now measures a dealer's real tiles instead of the shard's count, and allows one tile more.

@@ -43,3 +43,12 @@ The writer of a refused transaction removes the doubt by writing its history key
   A hosted member cannot return with its database, because a restarted coordinator always joins with a copy. It keeps the chunks that its saved checkpoint shows to be unknown.
 - Two copies that hide a deletion equal two intact members beside one that has lost a record, once the deletion is compacted. The majority wins, and the record returns. The damage must occur within the 5 minutes in which etcd keeps a deletion's row.
 - In the converse case, one restarted external member whose damage hides a deletion, coordinators stop although the majority is right. So they do if the writer of a refused transaction crashes before its next write.
+
+## Review
+
+A second model found no false stop. Intact members are equal at one revision, and the reference's history keys are read later, so neither lag nor load can cause one.
+It ran 16 writers with leases, deletions and compactions on three busy cores, against one, two and five hosted voters, and killed and restarted all of them. Two of the five then retired.
+None of 142 comparisons found a lost write, and no leader was paused or found slow. Saturated links were not run.
+
+The first run with five voters failed: it compacted to within 20 revisions every few seconds, and a starting node exited because its first snapshot's revision was gone.
+That snapshot is not retried, and the comparison lengthens it. The second run did not compact during the restart.

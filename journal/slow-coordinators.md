@@ -95,3 +95,13 @@ On the idle VM, a leader's crash gave gaps of 2.4, 1.9 and 1.7 s with 2,000 work
 - `test_resignation.py` and `test_api_probe.py` mock the write probe in place of the last reply's time and the read. The bound of 5 s is unchanged.
 - `test_watch_and_writes_leave_a_silent_leader[partition]` failed in 4 of 6 runs on busy cores, and in 1 of 3 before these changes. Its proxy scanned all sockets of the machine to find each connection's owner,
   which held the healthy members' connections for up to 6 s. It now looks up one socket, with the same fault, limits and assertions, and passed 12 of 12.
+
+## Review
+
+By a second model.
+
+- **One slow link moved etcd's leadership at every sample.** A delay includes the observer's own link, so the coordinators at its two ends each took the leadership from the other's member.
+  With mocked metrics that gave 195 transfers in 100 s, and each renews all leases. A coordinator now takes it from a member at most once a minute, which gave 4. That bounds the disagreement, and does not end it.
+- A load with one, two and five voters [paused no leader](etcd-copied-damage.md#review). The pause still counts voters, not those that answer: with one of three down, a stall costs 5 s more.
+- The test of etcd's leader with a wrong MTU had become weaker, because an unrelated election could pass its only trial. It now repeats until a trial pauses the leader.
+  The other rewritten tests are as strict as before, and the ten trials of the scheduler's leader stay.

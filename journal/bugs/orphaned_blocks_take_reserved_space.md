@@ -19,3 +19,12 @@ that plan's chunks are protected. A stopped job keeps its plan, so one that must
 and the test raised that limit only after its cluster's first sweep. Six copies on one core showed delays of 3 to 6 s, but no timeout. Sweeps are now paced by the number of files, and the test patches nothing.
 
 **Test.** `test_uncommitted_block_of_a_stopped_plan_*` and `test_slow_listing_*` in `tests/coordinator/test_maintenance.py`, and `test_stopped_job_that_waits_for_space_*` in `test_disk_reservations.py`. The first now names each chunk's plan, and also requires that the current plan's chunk stays.
+
+## Review
+
+A second model read every path, and found none that commits a deleted chunk. The only new `ResultRecord` comes from the committer, in a transaction that compares the job's record
+with the block's plan. Plan IDs are random and never return, a restarted job keeps no open block, and the collector decides after a synchronization. Finished regions and repair
+copies are protected by their references. An upgrade is a full stop, so nothing reports an earlier version's uncommitted chunk.
+
+It found one stall. A renewal of the plan's ID that had timed out could be applied after the job had restarted, whose blocks were then dropped until its deadline.
+The dispatcher now restarts a job whose plan ID differs from its record's: `test_job_restarts_if_a_timed_out_renewal_*`, which fails without that.

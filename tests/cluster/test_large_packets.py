@@ -15,7 +15,7 @@ from tests.waiting import wait_until
 
 FAILOVER_TIMEOUT_S = 20
 TRIAL_COUNT = 10
-"""A busy machine can cause a failover, which ends the fault. The first trial without one fails the test."""
+"""A busy machine can cause a failover, which ends the fault, so one trial could pass without the fix."""
 DROP_LARGE_REQUESTS = """
 import asyncio, os
 from pathlib import Path
