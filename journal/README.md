@@ -31,6 +31,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [A pure state for sending shares, and the workers' CPU time for each byte](distributor-state.md)
 - [What traffic between workers costs](peer-traffic.md)
 - [The network among workers](peer-network.md), [dealing](dealing.md) and [collecting](collecting.md)
+- [The choice of a data path](path-choice.md), and [changing a batch's code](code-changes.md)
 - [Products that cross no link](locality.md)
 - [The peer paths on a fifth of the fleet](peer-paths-trial.md)
 - [Fair queuing among clients](fair-queuing.md)
