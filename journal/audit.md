@@ -29,6 +29,16 @@ No run lost data, delivered a wrong product, excluded an honest worker or repeat
    The thin uplink was not measured again with this rule.
 4. **The audit's own fault.** It rewrote the client's profile in place during `replace_coordinator`, and a starting batch read an empty file. It now replaces the file atomically.
 
+After these fixes, three runs of all kinds on `656cdfa9` held every promise. Each had five or six cores, at a load average of 35 to 65.
+
+| seed | data path | workers | requests | products | faults | background faults | violations |
+|---|---|---|---|---|---|---|---|
+| 106 | `peers` | 20 | 16,381 | 2,670 | 29 | 142 | none |
+| 107 | `peers` | 12 | 14,425 | 2,232 | 40 | 160 | none |
+| 108 | `auto` | 12 | 22,779 | 3,820 | 48 | 173 | none |
+
+Under the faults among workers, their longest jobs took 22, 13 and 5 s. In the first, a job that began under `isolate_from_peers` took 42 s. I did not trace that one.
+
 A partition among workers still costs much time. With all 12 workers silent to each other, a job took 7 s if it was dealt, and up to 35 s if it was collected,
 because each cell tries its spare collectors in turn, and each new dealing waits again. A shard could remember that most of its dealings or collectors have just failed. That is not built.
 
