@@ -188,10 +188,13 @@ async def test_drawn_frames_on_peer_paths_exclude_nobody_else(cluster, client):
     liar = cluster.workers[0]
     liar.kill()
     async with run_worker(liar.config, cluster, FuzzingWorker) as worker:
-        for seed in range(3):
+        # The frames of one job depend on the roles that the liar gets, so further jobs make up the count.
+        for seed in range(12):
             job = asyncio.create_task(asyncio.to_thread(run_job, client, seed, SHAPE))
             await worker.peers.send_garbage()
             await job
+            if seed >= 2 and worker.peers.frame_count > 100:
+                break
     assert worker.peers.frame_count > 100
     assert any(list_events(node, "protocol_error") for node in cluster.workers[1:])
     assert all(node.get_exit_code() is None for node in cluster.workers[1:])
