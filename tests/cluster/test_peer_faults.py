@@ -167,6 +167,8 @@ class FuzzingNetwork(ProfiledNetwork):
     async def send_garbage(self):
         """Send malformed frames to the cluster's workers, after a valid handshake."""
         for peer in self._directories.list_peers():
+            if not self._directories.get_addresses(peer):  # It has no port, or has left the directory.
+                continue
             frame = encode_frame(self._draw_frame(messages.PeerMessage)[0], MAX_PEER_PAYLOAD_BYTES)
             data = bytearray(frame + self.rng.randbytes(100))
             data[self.rng.randrange(len(frame))] = self.rng.randrange(256)
@@ -186,6 +188,7 @@ class FuzzingWorker(ProfiledWorker):
 
 async def test_drawn_frames_on_peer_paths_exclude_nobody_else(cluster, client):
     liar = cluster.workers[0]
+    liar_name = load_identity(liar.config.credential_directory).name
     liar.kill()
     async with run_worker(liar.config, cluster, FuzzingWorker) as worker:
         # The frames of one job depend on the roles that the liar gets, so further jobs make up the count.
@@ -195,9 +198,11 @@ async def test_drawn_frames_on_peer_paths_exclude_nobody_else(cluster, client):
             await job
             if seed >= 2 and worker.peers.frame_count > 100:
                 break
+            if seed >= 2 and liar_name in list_worker_names(client, "excluded"):
+                await asyncio.to_thread(client.reinstate_worker, liar_name)
     assert worker.peers.frame_count > 100
     assert any(list_events(node, "protocol_error") for node in cluster.workers[1:])
     assert all(node.get_exit_code() is None for node in cluster.workers[1:])
-    assert list_worker_names(client, "excluded") <= {load_identity(liar.config.credential_directory).name}
+    assert list_worker_names(client, "excluded") <= {liar_name}
     for name in list_worker_names(client, "excluded"):
         client.reinstate_worker(name)
