@@ -117,6 +117,20 @@ def test_a_recipient_that_reaches_no_peer_gets_its_tiles_directly():
     mesh.check_tiles()
 
 
+def test_recipients_that_are_minutes_behind_cause_no_fallback():
+    """In the main job, the dealings of 24 shards queue at each recipient."""
+    mesh = Mesh()
+    for worker in mesh.workers:
+        worker.recipient._memory_bytes = 0
+        worker.run_in_thread = lambda function, callback: mesh.call_later(2, lambda: callback(function()))
+    for _ in range(48):
+        mesh.order_share()
+        mesh.run_until(lambda: not mesh.state.transfers)
+    mesh.run_until(lambda: not mesh.dealings, 1000)
+    assert mesh.clock.now > 100 and not list_direct_workers(mesh)
+    mesh.check_tiles()
+
+
 def test_a_fleet_that_reaches_no_peer_gets_its_tiles_directly():
     mesh = Mesh()
     for worker in mesh.workers:
@@ -133,7 +147,7 @@ def test_later_dealings_do_not_hide_that_too_many_dealers_are_silent():
         worker.peer_latency_s = 1000
     recipients = mesh.workers[5:]
     while not all(worker.direct_tiles for worker in recipients):
-        assert mesh.clock.now < 20  # The shard itself gives up only after 60 s.
+        assert mesh.clock.now < 20  # The shard itself gives up only after minutes.
         mesh.order_share(recipients)
         mesh.clock.run_until(lambda: False, 1)
 

@@ -23,8 +23,11 @@ from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
 _MAX_DEALER_BUFFER_BYTES = 2 << 20
 _CHECK_INTERVAL_S = 0.5
-_DEALER_TIMEOUT_S, _QUORUM_TIMEOUT_S = 2.0, 60.0
-"""The waits for more than a tenth of the dealers, and of the recipients."""
+_DEALER_TIMEOUT_S = 2.0
+"""The wait for more than a tenth of the dealers."""
+_QUORUM_TIMEOUT_S = 300.0
+"""The wait for more than a tenth of the recipients. They may have the dealings of all other shards queued
+ahead of this one, and an honest one reports its own failure."""
 _STALL_TIMEOUT_S = 3.0
 _LINK_TIME_FACTOR = 10
 _STRAGGLER_FACTOR, _STRAGGLER_TIMEOUT_S = 3, 2.0

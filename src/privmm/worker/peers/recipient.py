@@ -60,8 +60,8 @@ class _Dealing:
 
     @property
     def size_bytes(self) -> int:
-        """Of the subshares that suffice, and of the tiles."""
-        return 2 * self.sealed.slicing.threshold * self.subshare_size_bytes
+        """Of the subshares that suffice. The tiles of one dealing at a time exist beside them."""
+        return self.sealed.slicing.threshold * self.subshare_size_bytes
 
 
 class Recipient(PeerRole):
