@@ -127,7 +127,11 @@ class Input(Factor):
         return options
 
     def _get_version(self) -> object:
-        return self.source.id if isinstance(self.source, Matrix) else hash_matrix(self)
+        """A source's `privmm_version` identifies its content, as an object store's version does."""
+        if isinstance(self.source, Matrix):
+            return self.source.id
+        version = getattr(self.source, "privmm_version", None)
+        return ("declared", version) if isinstance(version, str) else hash_matrix(self)
 
 
 class TransientInput(Input):

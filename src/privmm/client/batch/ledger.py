@@ -151,6 +151,10 @@ class Ledger:
         self._write_entries({"batch_id": self.id})
         self.batch_id = self._choose_batch_id()
 
+    def adopt_id(self, ledger_id: str) -> None:
+        """Take over the jobs and matrices of a consumer's ended run, whose ledger was only in its memory."""
+        self.id, self.is_new = ledger_id, False
+
     def record_started_run(self) -> None:
         """Call it before the run's first report, so that the cluster knows no run that the ledger lacks."""
         self.verify_lease()
@@ -210,6 +214,9 @@ class Ledger:
 
     def is_complete(self, product: Product) -> bool:
         """Return whether the output is the unchanged product of the current inputs and options."""
+        if product.names in (self._plan.options.completed_pairs or ()):
+            self.records[product] = OutputRecord(None, 0.0, 0)
+            return True
         records = _find_records(self._all_entries, product)
         if records and (status := self._get_status(product)):
             version = _compute_version(product.output_key, status)

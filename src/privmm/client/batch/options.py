@@ -49,6 +49,8 @@ class BatchOptions(OutputOptions):
             thread of its own. The product is deleted when it returns.
         part: (index, count). This client computes the products of every count-th right factor.
         pairs: The (features, weights) names to multiply. The default is every pair.
+        completed_pairs: With `consumer` and `batch_id`: the pairs that earlier runs consumed, or [] at first.
+            They count as succeeded, and this run adopts the jobs and matrices that the last run left.
         name: Shown in listings. The parts of a batch must agree on it.
         batch_id: The batch that this run starts, joins or repeats. The default is stored with the outputs.
         force_takeover: Take over from an earlier run even if its pending writes cannot be aborted.
@@ -64,6 +66,7 @@ class BatchOptions(OutputOptions):
     consumer: Consumer | None = None
     part: tuple[int, int] = (0, 1)
     pairs: Collection[tuple[str, str]] | None = None
+    completed_pairs: Collection[tuple[str, str]] | None = None
     name: str | None = None
     batch_id: str | None = None
     force_takeover: bool = False
@@ -84,8 +87,11 @@ class BatchOptions(OutputOptions):
             formats = ", ".join(suffix[1:] for suffix in OUTPUT_SUFFIXES)
             raise InvalidInputError(f"format must be one of {formats}, not {self.format!r}")
         object.__setattr__(self, "part", parse_part(self.part))
-        if self.pairs is not None:  # It may be an iterator.
-            object.__setattr__(self, "pairs", {tuple(pair) for pair in self.pairs})
+        for name in ("pairs", "completed_pairs"):
+            if (pairs := getattr(self, name)) is not None:  # It may be an iterator.
+                object.__setattr__(self, name, {tuple(pair) for pair in pairs})
+        if self.completed_pairs is not None and not (self.consumer and self.batch_id):
+            raise InvalidInputError("completed_pairs needs consumer and batch_id")
         check_duration("deadline_s", self.deadline_s)
         if self.name is not None:
             check_name("name", self.name)

@@ -83,7 +83,8 @@ class BatchPlan:
         self.output_directory = None if output_directory is None else parse_location(output_directory)
         self.part_index, self.part_count = options.part
         self.window = options.window or _DEFAULT_WINDOW
-        is_transient = output_directory is None and self.part_count == 1
+        self.is_resumable = output_directory is not None or options.completed_pairs is not None
+        is_transient = not self.is_resumable and self.part_count == 1
         listings = (
             InputListing(features, "features", scoring.features_options, self.output_directory, is_transient),
             InputListing(weights, "weights", scoring.weights_options, self.output_directory, is_transient),
@@ -172,8 +173,11 @@ class BatchPlan:
             for b_name, b in weights.inputs[:: -1 if index % 2 else 1]
             if pairs is None or (a_name, b_name) in pairs
         ]
-        if pairs is not None and (not pairs or pairs - {product.names for product in products}):
+        names = {product.names for product in products}
+        if pairs is not None and (not pairs or pairs - names):
             raise InvalidInputError("pairs must hold at least one (features, weights), and only their names")
+        if unknown_pairs := set(self.options.completed_pairs or ()) - names:
+            raise InvalidInputError(f"completed_pairs has {unknown_pairs.pop()}, which is not in the batch")
         return products
 
     def _check_outputs(self, products: list[Product]) -> None:

@@ -20,7 +20,7 @@ from privmm.client.batch.packs import pack_products
 from privmm.client.batch.plan import BatchPlan, Product, count_products_per_job
 from privmm.client.batch.reporting import PartReporter
 from privmm.client.batch.runner import BatchRunner
-from privmm.client.batch.shared_matrices import SharedMatrices, delete_shared_matrices
+from privmm.client.batch.shared_matrices import POLL_PERIOD_S, SharedMatrices, delete_shared_matrices
 from privmm.client.batch.spool import TextFormatter, recover_spooled_products
 from privmm.client.batch.summary import BatchSummary, CpuMeter
 from privmm.client.batch.write_lease import ConcurrentRunError, TakeoverError
@@ -31,6 +31,7 @@ from privmm.client.scoring.preparation import Preparer
 from privmm.client.threads import ThreadPool
 from privmm.client.transport import NotFoundError, create_path
 from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.protocol.batch_api import PART_LEASE_S
 
 Connector = Callable[[bool], AbstractContextManager[CoreClient]]
 """Gets whether there is anything to compute. It is not called if the cluster is not needed."""
@@ -108,6 +109,8 @@ class _Run:
 
     def compute_missing(self, client: CoreClient) -> None:
         plan, ledger, summary = self._plan, self._ledger, self._summary
+        if plan.options.completed_pairs is not None:
+            self._adopt_previous_run(client)
         status = client.get_cluster_status()
         reporter, meter = PartReporter(client._connection, plan, ledger), CpuMeter(client)
         formatter = TextFormatter(plan, ledger)
@@ -170,6 +173,22 @@ class _Run:
         summary.notices = matrices.list_notices()
         summary.local_cpu_s = self._mac_count / blas_speed.result()
 
+    def _adopt_previous_run(self, client: CoreClient) -> None:
+        """Wait for its lease to expire. If it is alive, the cluster refuses this run's first report."""
+        deadline = time.monotonic() + 2 * PART_LEASE_S
+        with contextlib.suppress(NotFoundError):
+            while time.monotonic() < deadline:
+                parts = client.get_batch_status(self._ledger.batch_id).parts
+                progress = next(
+                    (part.progress for part in parts if part.index == self._plan.part_index), None
+                )
+                if progress is None or not progress.has_consumer:
+                    return
+                if progress.state != "running":
+                    self._ledger.adopt_id(progress.ledger_id)
+                    return
+                time.sleep(POLL_PERIOD_S)
+
     def summarize_outputs(self) -> BatchSummary:
         ledger, summary = self._ledger, self._summary
         summary.batch_id, summary.stale_paths = ledger.batch_id, self._list_stale_paths()
@@ -201,11 +220,10 @@ class _Run:
 
     @contextlib.contextmanager
     def _delete_unless_resumable(self, client: CoreClient) -> Iterator[None]:
-        """Without an output directory no ledger is stored, so no run could adopt what this one leaves."""
         try:
             yield
         except BaseException as error:
-            if self._plan.output_directory is None and not isinstance(error, ClusterUnavailableError):
+            if not (self._plan.is_resumable or isinstance(error, ClusterUnavailableError)):
                 with contextlib.suppress(PrivmmError):
                     names = [("jobs", job.id) for job in client.list_jobs()]
                     names += [("matrices", matrix.name) for matrix in client.list_matrices()]

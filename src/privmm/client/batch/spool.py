@@ -116,7 +116,7 @@ def create_spool(ledger: Ledger) -> Iterator[Callable[[Product, Job], Spool]]:
 
 def recover_spooled_products(ledger: Ledger, products: Sequence[Product]) -> dict[Product, Spool]:
     """Return those of `products` that an earlier run has spooled, and delete all other files of the spool."""
-    if ledger.is_new or not ledger.spool_directory.is_directory():
+    if ledger.is_new or ledger.lease is None or not ledger.spool_directory.is_directory():
         return {}
     files, spools = set(ledger.spool_directory.list_children()), dict[Product, Spool]()
     missing = {_get_key(product): product for product in products} if files else {}
