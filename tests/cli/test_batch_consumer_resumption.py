@@ -48,7 +48,7 @@ def test_part_that_is_killed_with_the_leader_adopts_its_jobs_and_matrices(monkey
 
     with LocalCluster(workers=4, collusion_threshold=1, coordinators=3, shards_per_coordinator=1) as cluster:
         client = cluster.connect()
-        script = f"from {__name__} import consume_first_cohort; consume_first_cohort({str(cluster.profile_path)!r})"
+        script = f"import {__name__} as test; test.consume_first_cohort({str(cluster.profile_path)!r})"
         with subprocess.Popen([sys.executable, "-c", script], cwd=Path(__file__).parents[2]) as part:
             try:
                 cohort_names = ["f1", "f1", "f2", "f2", "f3", "f3", "f4", "f4"]
