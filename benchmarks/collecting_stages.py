@@ -39,6 +39,7 @@ def list_stages():
     interpolate = store.prepare_results(Interpolate(0, 0, [], [row + 1 for row in rows], exponents), rows)
     ranges = split_residues(count, get_result_range_length(len(exponents)))
     product = np.zeros((43 * BLOCK_SHAPE[0], 2 * BLOCK_SHAPE[1], 6), np.uint8)
+    out = blocks.copy()
     pieces = list(np.tile(blocks, CODE.prime_count))
 
     def generate_like_masks():
@@ -48,7 +49,7 @@ def list_stages():
 
     def remove_pads():
         for byte_range, length, pads in iterate_pads(keys, PRIME_INDEX, count, threshold):
-            combiner.combine_rows(pads, length, blocks[:, byte_range], is_accumulating=True)
+            combiner.combine_rows(pads, length, out[:, byte_range], blocks[:, byte_range])
 
     return {
         "shard: generate pads": lambda: sum(1 for _ in iterate_pads(keys, PRIME_INDEX, count, threshold)),

@@ -46,7 +46,7 @@ def test_combined_rows_are_exact_and_canonical(row_count, depth, count, is_accum
         order = rng.permutation(depth)
         packed, out = (np.array([pack_part(row, prime_index) for row in rows]) for rows in (sources, initial))
         combiner = RowCombiner(matrix.astype(np.int16), prime_index, order.tolist())
-        assert combiner.combine_rows(packed, count, out, is_accumulating)
+        assert combiner.combine_rows(packed, count, out, out.copy() if is_accumulating else None)
         expected = reduce_centred(matrix @ sources[order] + is_accumulating * initial, prime)
         assert np.array_equal([unpack_part(row, prime_index, count) for row in out], expected)
 
@@ -76,7 +76,7 @@ def test_padded_zeros_are_uniform_and_differ_by_key_prime_and_range():
         codes = unpack_part(padded, prime_index, count) + prime // 2
         chi_square = ((np.bincount(codes, minlength=prime) - count / prime) ** 2).sum() * prime / count
         assert abs(chi_square - prime) < 5 * (2 * prime) ** 0.5
-        pads += [codes[: 1 << 15], codes[1 << 15 : 1 << 16]]
+        pads += [codes[: 1 << 15], codes[1 << 13 : 5 << 13]]
     assert np.abs(np.corrcoef(pads) - np.eye(len(pads))).max() < 0.03
 
 
@@ -97,7 +97,7 @@ class Collection:
         self.pieces = dict(zip(self.points, stripe.compute_pieces(self.points), strict=True))
         self.keys = {point: rng.bytes(32) for point in self.points[: len(self.points) - direct_count]}
 
-    def compute_results(self):
+    def compute_results(self, range_length=512):
         count, exponents, results = self.pieces[self.points[0]][0].size, self.code.get_product_exponents(), []
         for prime_index in range(self.code.prime_count):
             store = PartStore(OpenCollection(0, prime_index, count, len(self.points), b""))
@@ -106,9 +106,10 @@ class Collection:
                 store.get_part(row)[:] = add_pad(part, key, prime_index, count)
             request = Interpolate(0, 0, [], self.points, exponents)
             interpolate_range = store.prepare_results(request, list(range(len(self.keys))))
-            ranges = [np.array(interpolate_range(*item)) for item in split_residues(count, 512)]
-            results.append(np.concatenate([item.reshape(len(exponents), -1) for item in ranges], axis=1))
-        return np.stack(results, axis=1)
+            results.append(
+                [np.array(interpolate_range(*item)) for item in split_residues(count, range_length)]
+            )
+        return results
 
     def finish(self, results):
         direct = {point: pack_piece(piece) for point, piece in self.pieces.items() if point not in self.keys}
@@ -120,15 +121,16 @@ class Collection:
     [
         (Code(1, 1, 1, 1, 1, 4), 1, 1, 0),
         (Code(5, 1, 2, 3, 3, 4), 1001, 333, 0),
+        (Code(1, 1, 1, 1, 1, 4), 128, 128, 1),
+        (Code(1, 1, 1, 1, 1, 4), 1, 8193, 1),
         (Code(3, 2, 1, 2, 2, 6), 50, 41, 4),
         (Code(3, 1, 2, 2, 0, 4), 50, 41, 1),
     ],
 )
-def test_collected_product_is_exact(code, height, width, direct_count):
+@pytest.mark.parametrize("range_length", [512, 1 << 13, 1 << 15, 1 << 19])
+def test_collected_product_is_exact(code, height, width, direct_count, range_length):
     collection, product = Collection(code, height, width, direct_count), np.empty((height, width), np.int64)
-    results, verifier = collection.compute_results(), collection.verifier
-    assert collection.finish(results) is None
-    blocks = list(results.reshape(len(results), -1))
+    blocks, verifier = list(collection.finish(collection.compute_results(range_length))), collection.verifier
     decode_packed_stripe(verifier.a_sharing, verifier.b_sharing, None, blocks, product)
     assert np.array_equal(product, collection.expected)
 
@@ -151,5 +153,6 @@ def test_wrong_parts_fail_their_prime_and_a_single_one_is_suspected(liar_count):
 def test_wrong_or_invalid_result_fails_its_prime(error_mask):
     collection = Collection(Code(3, 1, 2, 2, 2, 4), 50, 41)
     results = collection.compute_results()
-    results[4, 1, :2] = results[4, 1, :2] ^ error_mask if error_mask == 1 else error_mask
+    block = results[1][0].reshape(6, -1)[4]
+    block[:2] = block[:2] ^ error_mask if error_mask == 1 else error_mask
     assert collection.finish(results).prime_index == 1

@@ -1,6 +1,6 @@
 """Recovery of a stripe's product from R pieces at distinct points, or from its collectors' results.
 
-With `points` None, `pieces` are the product's K x L blocks, as `finish_interpolation` leaves them.
+With `points` None, `pieces` are the product's K x L blocks, as `finish_interpolation` returns them.
 """
 
 from collections.abc import Mapping, Sequence
@@ -9,12 +9,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.coding.pads import iterate_pads
+from privmm.coding.pads import iterate_pads, split_residues
 from privmm.coding.sharing import Sharing
 from privmm.coding.verification import StripeVerifier
 from privmm.field.packed_rows import RowCombiner
 from privmm.field.polynomial import build_interpolation_matrix
-from privmm.field.primes import PRIMES, Buffer, Bytes
+from privmm.field.primes import PRIMES, Buffer, Bytes, Residues, get_packed_size
 from privmm.field.recovery import recover_blocks
 
 
@@ -25,36 +25,54 @@ class WrongResult(NamedTuple):
 
 
 def finish_interpolation(
-    verifier: StripeVerifier, pad_keys: Mapping[int, bytes], pieces: Mapping[int, Buffer], results: Bytes
-) -> WrongResult | None:
-    """Turn the collectors' `results` into the product's blocks, in place, and test those.
+    verifier: StripeVerifier,
+    pad_keys: Mapping[int, bytes],
+    pieces: Mapping[int, Buffer],
+    results: Sequence[list[Buffer]],
+) -> Bytes | WrongResult:
+    """Return the product's blocks, each packed as a piece is, if they pass their test.
 
-    `pad_keys` and the direct `pieces` are by point, and have R points together. `results` has the shape
-    (blocks, primes, part size), and holds the terms of the interpolation that the padded parts contribute.
+    `pad_keys` and the direct `pieces` are by point, and have R points together. `results` has a list of
+    payloads for each prime, which is emptied to free their memory. A payload holds the next range of each
+    block, with the terms of the interpolation that the padded parts contribute.
     """
     code, points = verifier.a_sharing.code, [*pad_keys, *pieces]
     residue_count = verifier.a_sharing.block_width * verifier.b_sharing.block_width
     matrices = build_interpolation_matrix(points, code.get_product_exponents(), code.prime_count)
     matrices[:, :, : len(pad_keys)] *= -1
     parts = [np.frombuffer(piece, np.uint8).reshape(code.prime_count, -1) for piece in pieces.values()]
-    for prime_index, matrix in enumerate(matrices):
+    block_count = matrices.shape[1]
+    blocks = np.empty((block_count, code.prime_count, get_packed_size(residue_count)), np.uint8)
+    for prime_index, (matrix, payloads) in enumerate(zip(matrices, results, strict=True)):
         combiner = RowCombiner(matrix, prime_index, range(len(points)))
+        frames = [np.frombuffer(payload, np.uint8).reshape(block_count, -1) for payload in payloads]
+        payloads.clear()
+        frame_bytes = frames[0].shape[1]
         ranges = iterate_pads(list(pad_keys.values()), prime_index, residue_count, len(points))
         for byte_range, length, rows in ranges:
-            out = results[:, prime_index, byte_range]
+            out = blocks[:, prime_index, byte_range]
             for row, part in zip(rows[len(pad_keys) :], parts, strict=True):
                 row[: out.shape[1]] = part[prime_index, byte_range]
-            if not combiner.combine_rows(rows, length, out, is_accumulating=True):
-                return WrongResult(prime_index, None)
-    for prime_index, errors in enumerate(verifier.compute_block_errors(results.reshape(len(results), -1))):
+            for columns, count in split_residues(length, 2 * frame_bytes // 3):
+                frame_index, offset = divmod(byte_range.start + columns.start, frame_bytes)
+                addend = frames[frame_index][:, offset:]
+                if not combiner.combine_rows(rows[:, columns], count, out[:, columns], addend):
+                    return WrongResult(prime_index, None)
+    return _test_blocks(verifier, blocks.reshape(block_count, -1), matrices, list(pad_keys))
+
+
+def _test_blocks(
+    verifier: StripeVerifier, blocks: Bytes, matrices: Residues, padded_points: list[int]
+) -> Bytes | WrongResult:
+    for prime_index, errors in enumerate(verifier.compute_block_errors(blocks)):
         if errors.any():
             # One wrong part adds a multiple of its column of the matrix to the errors of each repetition.
             syndrome, columns = max(errors, key=np.count_nonzero), matrices[prime_index].astype(np.int64)
             pivot = np.flatnonzero(syndrome)[0]
             minors = (np.outer(syndrome, columns[pivot]) - syndrome[pivot] * columns) % PRIMES[prime_index]
-            matches = np.flatnonzero(~minors.any(axis=0)[: len(pad_keys)])
-            return WrongResult(prime_index, points[matches[0]] if len(matches) == 1 else None)
-    return None
+            matches = np.flatnonzero(~minors.any(axis=0)[: len(padded_points)])
+            return WrongResult(prime_index, padded_points[matches[0]] if len(matches) == 1 else None)
+    return blocks
 
 
 def decode_packed_stripe(

@@ -8,16 +8,18 @@ subtracts the interpolated pads from the collector's result.
 from collections.abc import Iterator, Sequence
 
 import numpy as np
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from cryptography.hazmat.primitives.ciphers import Cipher, CipherContext, algorithms, modes
 
+from privmm.field.jit import allocate_aligned
 from privmm.field.packed_rows import RowCombiner, get_random_row_size, resample_rows
 from privmm.field.primes import Bytes, get_packed_size
 
-_RANGE_LENGTH = 1 << 15
-"""Pads are generated in ranges of this many residues. The ranges of all R pads then fit the L3 cache."""
-_SPARE_COUNT = 1024
-"""A range rejects at most 364 candidates on average, and more than this with probability below 2^-500."""
-_ZEROS = memoryview(bytes(get_random_row_size(_RANGE_LENGTH, _SPARE_COUNT)))
+_RANGE_LENGTH = 1 << 13
+"""Pads are generated in ranges of this many residues, so that the ranges of all R pads stay in the cache."""
+_SPARE_COUNT = 256
+"""A range rejects at most 91 candidates on average, and more than this with probability below 2^-130."""
+_ROW_BYTES = get_random_row_size(_RANGE_LENGTH, _SPARE_COUNT)
+_ZEROS = memoryview(bytes(_ROW_BYTES))
 
 
 def split_residues(residue_count: int, range_length: int) -> list[tuple[slice, int]]:
@@ -29,21 +31,21 @@ def split_residues(residue_count: int, range_length: int) -> list[tuple[slice, i
     ]
 
 
+def _open_key_stream(key: bytes, prime_index: int) -> CipherContext:
+    # GCM's key stream is AES-CTR, which OpenSSL computes twice as fast in this mode. No tag is used.
+    return Cipher(algorithms.AES256(key), modes.GCM(prime_index.to_bytes(12))).encryptor()
+
+
 def iterate_pads(
     keys: Sequence[bytes], prime_index: int, residue_count: int, row_count: int
 ) -> Iterator[tuple[slice, int, Bytes]]:
     """Yield each range as `split_residues` does, with `row_count` rows that begin with the keys' pads."""
-    # GCM's key stream is AES-CTR, which OpenSSL computes twice as fast in this mode. No tag is used.
-    mode = modes.GCM(prime_index.to_bytes(12))
-    encryptors = [Cipher(algorithms.AES256(key), mode).encryptor() for key in keys]
-    rows = np.empty(
-        (row_count, get_random_row_size(min(residue_count, _RANGE_LENGTH), _SPARE_COUNT)), np.uint8
-    )
-    buffers = [row.data for row in rows[: len(keys)]]
+    rows = allocate_aligned(row_count * _ROW_BYTES).reshape(row_count, -1)
+    streams = [(_open_key_stream(key, prime_index), row.data) for key, row in zip(keys, rows, strict=False)]
     for byte_range, length in split_residues(residue_count, _RANGE_LENGTH):
         zeros = _ZEROS[: get_random_row_size(length, _SPARE_COUNT)]
-        for encryptor, buffer in zip(encryptors, buffers, strict=True):
-            encryptor.update_into(zeros, buffer)
+        for stream, buffer in streams:
+            stream.update_into(zeros, buffer)
         resample_rows(rows[: len(keys)], length, _SPARE_COUNT, prime_index)
         yield byte_range, length, rows
 
@@ -52,8 +54,15 @@ def add_pad(part: Bytes, key: bytes, prime_index: int, residue_count: int, sign:
     """Return `part` plus `sign` times the pad of `key`, or None if it is not `residue_count` residues."""
     if part.size != get_packed_size(residue_count):
         return None
-    combiner, out = RowCombiner(np.array([[sign]], np.int16), prime_index, [0]), part.copy()
-    for byte_range, length, pads in iterate_pads([key], prime_index, residue_count, 1):
-        if not combiner.combine_rows(pads, length, out[None, byte_range], is_accumulating=True):
-            return None
-    return out
+    # The pad of `iterate_pads`, with one range in each row, which takes far fewer calls.
+    rows, stream = (
+        np.empty((residue_count // _RANGE_LENGTH + 1, _ROW_BYTES), np.uint8),
+        _open_key_stream(key, prime_index),
+    )
+    for row in rows:
+        stream.update_into(_ZEROS, row.data)
+    resample_rows(rows[:-1], _RANGE_LENGTH, _SPARE_COUNT, prime_index)
+    resample_rows(rows[-1:], residue_count % _RANGE_LENGTH, _SPARE_COUNT, prime_index)
+    pad = rows[:, : get_packed_size(_RANGE_LENGTH)].reshape(1, -1)[:, : part.size]
+    combiner = RowCombiner(np.array([[sign]], np.int16), prime_index, [0])
+    return pad[0] if combiner.combine_rows(pad, residue_count, pad, part[None]) else None

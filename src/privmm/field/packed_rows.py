@@ -26,42 +26,47 @@ def _check_rows(name: str, rows: Bytes, size_bytes: int) -> None:
 
 @Kernel
 def _combine(
-    out: int,
-    out_stride: int,
-    row_count: int,
-    left: int,
-    sources: int,
+    rows: int,
     source_count: int,
+    out_count: int,
+    addend_count: int,
+    left: int,
     count: int,
     prime: int,
-    is_accumulating: int,
     residues: int,
     scratch: int,
 ) -> int:
-    errors, left_size = 0, (row_count + row_count % 2) * LEFT_STRIDE
+    """`rows` holds the addresses of the sources, then of the outputs, and then of the addends."""
+    errors, left_size = 0, (out_count + out_count % 2) * LEFT_STRIDE
     for start in range(0, count, RANGE_LENGTH):
         length = min(RANGE_LENGTH, count - start)
-        for row in range(row_count if is_accumulating else 0):
-            target = residues + row * RESIDUES_STRIDE
-            errors |= unpack_range(target, out + row * out_stride, count, start, start + length, prime, 768)
+        for row in range(addend_count):
+            target, addend = (
+                residues + row * RESIDUES_STRIDE,
+                load_int64(rows, source_count + out_count + row),
+            )
+            errors |= unpack_range(target, addend, count, start, start + length, prime, 0)
         for first in range(0, source_count, BLOCK_DEPTH):
+            depth = min(BLOCK_DEPTH, source_count - first)
             errors |= multiply_range(
                 residues,
                 left + first // BLOCK_DEPTH * left_size,
-                row_count,
-                sources + 8 * first,
-                min(BLOCK_DEPTH, source_count - first),
+                out_count,
+                rows + 8 * first,
+                depth,
+                depth + (out_count + addend_count) * (first + depth == source_count),
                 0,
                 (start + RANGE_LENGTH) * 3 // 2,
                 count,
                 start,
                 length,
                 prime,
-                first + is_accumulating > 0,
+                first + addend_count > 0,
                 scratch,
             )
-        for row in range(row_count):
-            pack_row(out + row * out_stride + start * 3 // 2, residues + row * RESIDUES_STRIDE, length, prime)
+        for row in range(out_count):
+            out = load_int64(rows, source_count + row) + start * 3 // 2
+            pack_row(out, residues + row * RESIDUES_STRIDE, length, prime)
     return errors
 
 
@@ -69,25 +74,31 @@ class RowCombiner:
     """Multiplies packed rows by `matrix`, whose column i weighs the source row `row_indexes[i]`."""
 
     def __init__(self, matrix: Residues, prime_index: int, row_indexes: Sequence[int]) -> None:
-        self._row_count, self._prime = len(matrix), PRIMES[prime_index]
+        self._out_indexes, self._prime = np.arange(len(matrix)), PRIMES[prime_index]
         self._left, self._row_indexes = prepare_left(matrix[None]), np.array(row_indexes, np.int64)
         if not 0 < matrix.shape[1] == len(row_indexes) or min(row_indexes) < 0:
             raise ValueError(f"matrix {matrix.shape} does not match {len(row_indexes)} row indexes")
+        self._min_source_count = max(row_indexes) + 1
 
-    def combine_rows(self, sources: Bytes, residue_count: int, out: Bytes, is_accumulating: bool) -> bool:
-        """Write or add the product to `out`. Each row begins with `residue_count` packed residues.
+    def combine_rows(
+        self, sources: Bytes, residue_count: int, out: Bytes, addend: Bytes | None = None
+    ) -> bool:
+        """Write the product, plus `addend`, to `out`. Each row begins with `residue_count` packed residues.
 
         Return False, leaving `out` unspecified, if a row that is read has an invalid residue.
         """
-        _check_rows("sources", sources, get_packed_size(residue_count))
-        _check_rows("out", out, get_packed_size(residue_count))
-        if len(out) != self._row_count or not out.flags.writeable or self._row_indexes.max() >= len(sources):
-            raise ValueError(f"sources {sources.shape} or out {out.shape} do not match the matrix")
-        addresses = get_address(sources) + sources.strides[0] * self._row_indexes
-        residues = get_workspace((self._row_count + 1) * RESIDUES_STRIDE)
+        out_count, size_bytes = len(self._out_indexes), get_packed_size(residue_count)
+        _check_rows("sources", sources, size_bytes)
+        addresses = [get_address(sources) + sources.strides[0] * self._row_indexes]
+        for rows in (out,) if addend is None else (out, addend):
+            _check_rows("out and addend", rows, size_bytes)
+            if len(rows) != out_count or not out.flags.writeable or len(sources) < self._min_source_count:
+                raise ValueError(f"sources {sources.shape} or out {rows.shape} do not match the matrix")
+            addresses.append(get_address(rows) + rows.strides[0] * self._out_indexes)
+        table, residues = np.concatenate(addresses), get_workspace((out_count + 1) * RESIDUES_STRIDE)
         return not _combine(
-            *(get_address(out), out.strides[0], self._row_count, get_address(self._left)),
-            *(get_address(addresses), len(addresses), residue_count, self._prime, is_accumulating),
+            *(get_address(table), len(self._row_indexes), out_count, 0 if addend is None else out_count),
+            *(get_address(self._left), residue_count, self._prime),
             *(get_address(residues), get_scratch_address()),
         )
 

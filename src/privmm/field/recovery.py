@@ -31,6 +31,7 @@ def multiply_range(
     row_count: int,
     pieces: int,
     piece_count: int,
+    prefetch_count: int,
     offset: int,
     next_offset: int,
     count: int,
@@ -42,7 +43,8 @@ def multiply_range(
 ) -> int:
     """Write or add `left` times a range of at most BLOCK_DEPTH pieces, whose codes begin at `offset`.
 
-    The range at `next_offset` of each piece is prefetched. Return 0 if and only if the residues are valid.
+    The range at `next_offset` is prefetched from the first `prefetch_count` addresses of `pieces`. Return 0 if
+    and only if the residues are valid.
     """
     errors, panels = 0, scratch + 2 * RESIDUES_STRIDE
     for pair in range(0, piece_count, 2):
@@ -62,7 +64,7 @@ def multiply_range(
     for column in range(0, length, PANEL_WIDTH):
         for row in range(0, row_count, TILE_ROW_COUNT):
             tile += 1
-            while piece * tile_count < tile * piece_count:
+            while piece * tile_count < tile * prefetch_count:
                 size = RANGE_LENGTH * 3 // 2 + CACHE_LINE_SIZE
                 prefetch_rows(load_int64(pieces, piece) + next_offset, 0, 1, size)
                 piece += 1
@@ -139,6 +141,7 @@ def _recover(
                     matrix,
                     block_count,
                     pieces + 8 * first,
+                    min(BLOCK_DEPTH, piece_count - first),
                     min(BLOCK_DEPTH, piece_count - first),
                     index * packed_size,
                     (index + 1) % prime_count * packed_size + next_start * 3 // 2,

@@ -12,9 +12,9 @@ import msgspec
 from privmm.field.primes import PRIMES
 from privmm.protocol.commands import Message
 
-_RESULT_FRAME_RESIDUE_COUNT = 700_000
-"""About 1 MB."""
-_RANGE_ALIGNMENT = 512
+_RESULT_FRAME_RESIDUE_COUNT = 750_000
+"""About 1 MB, and at least half of that."""
+_MIN_RANGE_LENGTH = 512
 
 PartHash = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 """The SHA-256 of a padded part."""
@@ -26,8 +26,8 @@ def compute_ticket(ticket_key: bytes, author_name: str) -> bytes:
 
 
 def get_result_range_length(block_count: int) -> int:
-    """Return how many residues of each block one Result carries."""
-    return _RANGE_ALIGNMENT * max(1, _RESULT_FRAME_RESIDUE_COUNT // (block_count * _RANGE_ALIGNMENT))
+    """Return how many residues of each block one Result carries: a power of two, as a pad's range is."""
+    return 1 << max(_MIN_RANGE_LENGTH, _RESULT_FRAME_RESIDUE_COUNT // block_count).bit_length() - 1
 
 
 # From a shard to a collector.

@@ -21,7 +21,6 @@ from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.peer_roles import ShardRole
 from privmm.coordinator.shard.piece_receiver_state import PieceReceiverState
 from privmm.coordinator.shard.segments import Segment
-from privmm.field.primes import Bytes
 from privmm.metadata.records import ExclusionRecord
 from privmm.protocol.collecting_messages import CollectingReport
 from privmm.protocol.commands import Message, OpenCell
@@ -108,20 +107,14 @@ class PieceReceiver(ShardRole):
         pad_keys = {point: author.pad_key for point, author in cell.used_authors.items()}
         verifier, pieces = cell.pieces.verifier, cell.pieces.list_direct_pieces()
         results = [collector.results for collector in cell.collectors]
-
-        def check_results() -> tuple[Bytes, WrongResult | None]:
-            assert verifier
-            blocks = np.empty((cell.block_count, len(results), cell.part_bytes), np.uint8)
-            for prime_index, payloads in enumerate(results):
-                ranges = [np.frombuffer(payload, np.uint8).reshape(len(blocks), -1) for payload in payloads]
-                np.concatenate(ranges, axis=1, out=blocks[:, prime_index])
-                payloads.clear()
-            return blocks, finish_interpolation(verifier, pad_keys, pieces, blocks)
+        assert verifier
 
         async def run_check() -> None:
-            blocks, wrong_result = await run_computation(cell.result_bytes, check_results)
-            cell.pieces.blocks = None if wrong_result else blocks.reshape(len(blocks), -1)
-            self.state.collections.finish_check(cell, wrong_result)
+            outcome = await run_computation(
+                cell.result_bytes, finish_interpolation, verifier, pad_keys, pieces, results
+            )
+            cell.pieces.blocks = None if isinstance(outcome, WrongResult) else outcome
+            self.state.collections.finish_check(cell, outcome if isinstance(outcome, WrongResult) else None)
 
         self._start_task(cell, run_check())
 

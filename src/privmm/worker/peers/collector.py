@@ -50,7 +50,7 @@ class PartStore:
 
         def interpolate_range(byte_range: slice, count: int) -> memoryview:
             out = np.empty((len(matrix), get_packed_size(count)), np.uint8)
-            if not combiner.combine_rows(self._parts[:, byte_range], count, out, is_accumulating=False):
+            if not combiner.combine_rows(self._parts[:, byte_range], count, out):
                 out.fill(0xFF)  # The shard's audit then finds the author of the invalid part.
             return out.reshape(-1).data
 
