@@ -43,8 +43,8 @@ def multiply_range(
 ) -> int:
     """Write or add `left` times a range of at most BLOCK_DEPTH pieces, whose codes begin at `offset`.
 
-    The range at `next_offset` is prefetched from the first `prefetch_count` addresses of `pieces`. Return 0 if
-    and only if the residues are valid.
+    The range at `next_offset` is prefetched from the first `prefetch_count` addresses of `pieces`.
+    Return 0 if and only if the residues are valid.
     """
     errors, panels = 0, scratch + 2 * RESIDUES_STRIDE
     for pair in range(0, piece_count, 2):
