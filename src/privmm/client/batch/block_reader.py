@@ -11,9 +11,10 @@ from numpy.typing import NDArray
 from yarl import URL
 
 from privmm.chunks.concurrency import FrameLimiter
-from privmm.chunks.format import Frame, get_frame_size, verify_frame
+from privmm.chunks.format import CorruptChunkError, Frame, get_frame_size, verify_frame
 from privmm.chunks.http import TlsConnector, check_response, receive_frame
 from privmm.chunks.manifests import Manifest, split_rows
+from privmm.chunks.shared_frames import SHARED_FRAME_HEADER, read_shared_frame
 from privmm.chunks.streams import HeldBlock
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.client.transport import KEEPALIVE_TIMEOUT_S, READ_BUFFER_BYTES
@@ -79,6 +80,8 @@ class BlockReader(ChunkTransfer):
         self._timeout = aiohttp.ClientTimeout(total=None, connect=READ_TIMEOUT_S, sock_read=READ_TIMEOUT_S)
         self._probes: dict[str, tuple[float, asyncio.Task[None]]] = {}
         """By a shard's address: since when it has not answered, and the task that waits until it does."""
+        self._unshared_addresses: set[str] = set()
+        """Of the local shards whose shared memory this process cannot open."""
 
     def is_unreachable(self, chunk: Chunk) -> bool:
         """Return whether the chunk's shard has not answered for a whole timeout, and still does not."""
@@ -112,25 +115,38 @@ class BlockReader(ChunkTransfer):
 
     async def read_frame(self, chunk: Chunk) -> Frame:
         """A held chunk's one holder is the address of its shard's data port."""
-        url = URL(f"https://{chunk.holders[0]}/held/{chunk.id}")
+        address = chunk.holders[0]
+        url = URL(f"https://{address}/held/{chunk.id}")
         async with self._host_limiter.reserve(get_frame_size(chunk), url.host):
-            if self.is_unreachable(chunk):
-                raise ConnectionError(f"{chunk.holders[0]} has not answered for {READ_TIMEOUT_S:g} s")
-            started_at = time.monotonic()
-            try:
-                response = await self.session.get(url, timeout=self._timeout)
-            except (TimeoutError, asyncio.CancelledError):
-                # Another read's failure cancels this one. If its wait did not count, each shard
-                # would cost a timeout.
-                if chunk.holders[0] not in self._probes and not self.session.closed:
-                    task = asyncio.create_task(self._wait_for_shard(chunk.holders[0]))
-                    self._probes[chunk.holders[0]] = started_at, task
-                raise
+            headers = {} if address in self._unshared_addresses else {SHARED_FRAME_HEADER: "1"}
+            response = await self._request_frame(chunk, url, headers)
+            if location := response.headers.get(SHARED_FRAME_HEADER):
+                response.release()
+                try:
+                    return read_shared_frame(location, get_frame_size(chunk), chunk.id)
+                except (OSError, CorruptChunkError) as error:
+                    if isinstance(error, OSError):
+                        self._unshared_addresses.add(address)
+                response = await self._request_frame(chunk, url, {})
             async with response:
                 await check_response(response)
                 frame = await receive_frame(response.content, get_frame_size(chunk), lambda: None)
         verify_frame(frame, chunk.id)
         return frame
+
+    async def _request_frame(self, chunk: Chunk, url: URL, headers: dict[str, str]) -> aiohttp.ClientResponse:
+        address = chunk.holders[0]
+        if self.is_unreachable(chunk):
+            raise ConnectionError(f"{address} has not answered for {READ_TIMEOUT_S:g} s")
+        started_at = time.monotonic()
+        try:
+            return await self.session.get(url, headers=headers, timeout=self._timeout)
+        except (TimeoutError, asyncio.CancelledError):
+            # Another read's failure cancels this one. If its wait did not count, each shard
+            # would cost a timeout.
+            if address not in self._probes and not self.session.closed:
+                self._probes[address] = started_at, asyncio.create_task(self._wait_for_shard(address))
+            raise
 
     async def _wait_for_shard(self, address: str) -> None:
         """Any outcome but a timeout ends the probe: a read that fails at once needs no shortcut."""

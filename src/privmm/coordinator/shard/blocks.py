@@ -13,6 +13,7 @@ from privmm.chunks.format import Frame
 from privmm.chunks.replication import FRAME_COUNT, ChunkReplicator
 from privmm.chunks.routing import ChunkNotFoundError
 from privmm.chunks.server import respond_with_frame
+from privmm.chunks.shared_frames import share_frame
 from privmm.coordinator import messages
 from privmm.coordinator.shard.cell import CellPieces
 from privmm.coordinator.shard.failures import ProductRangeError, retry_while_unavailable
@@ -96,7 +97,8 @@ class BlockRunner:
     async def send_held_chunk(self, request: web.Request) -> web.StreamResponse:
         if (frame := self._held_frames.get(request.match_info["chunk_id"])) is None:
             raise ChunkNotFoundError("the shard no longer holds this block")
-        return await respond_with_frame(request, frame)
+        response = share_frame(request, frame)
+        return await respond_with_frame(request, frame) if response is None else response
 
     async def _run_cell(self, command: OpenCell, block: _Block) -> None:
         try:

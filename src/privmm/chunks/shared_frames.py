@@ -1,0 +1,80 @@
+"""Passes frames to a process on the same machine through shared memory, in place of an HTTPS body.
+
+The sender copies a frame to the next slot of a ring, and its response names that slot. The receiver opens
+the ring through /proc, which the kernel permits only to the sender's own user and to root.
+
+No slot is locked, so a later frame may overwrite one. The receiver therefore verifies its own copy, whose
+checksum covers the chunk's ID. See journal/local-products.md.
+"""
+
+import functools
+import itertools
+import mmap
+import os
+import secrets
+
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from privmm.chunks.format import MAX_FRAME_BYTES, Frame, allocate_frame, verify_frame
+from privmm.protocol.connection import is_local_connection
+
+SHARED_FRAME_HEADER = "Privmm-Shared-Frame"
+"""In a request, it accepts a shared frame. In a response, it has the frame's location."""
+SLOT_COUNT = 8
+MIN_SHARED_FRAME_BYTES = 1 << 20
+"""A receiver requests only a few frames of this size at once, so their slots are rarely overwritten."""
+_SLOT_BYTES = -(-MAX_FRAME_BYTES // mmap.PAGESIZE) * mmap.PAGESIZE
+
+
+class _Location(msgspec.Struct, array_like=True):
+    process_id: int
+    descriptor: int
+    ring_name: str
+    offset: int
+
+
+class _FrameRing:
+    def __init__(self) -> None:
+        self._name = f"privmm-frames-{secrets.token_hex(16)}"
+        self._descriptor = os.memfd_create(self._name)
+        os.ftruncate(self._descriptor, SLOT_COUNT * _SLOT_BYTES)
+        self._memory = np.frombuffer(mmap.mmap(self._descriptor, 0), np.uint8)
+        self._offsets = itertools.cycle(range(0, self._memory.size, _SLOT_BYTES))
+
+    def write_frame(self, frame: Frame) -> _Location:
+        offset = next(self._offsets)
+        self._memory[offset : offset + frame.size] = frame
+        return _Location(os.getpid(), self._descriptor, self._name, offset)
+
+
+@functools.cache
+def _get_ring() -> _FrameRing | None:
+    """Return None if this process cannot have one, as under a low RLIMIT_FSIZE."""
+    try:
+        return _FrameRing()
+    except OSError:
+        return None
+
+
+def share_frame(request: web.Request, frame: Frame) -> web.Response | None:
+    """Return a response that names a copy of `frame`, or None if the requester needs the frame as a body."""
+    is_accepted = SHARED_FRAME_HEADER in request.headers and frame.size >= MIN_SHARED_FRAME_BYTES
+    if is_accepted and request.transport and is_local_connection(request.transport) and (ring := _get_ring()):
+        location = msgspec.json.encode(ring.write_frame(frame)).decode()
+        return web.Response(headers={SHARED_FRAME_HEADER: location})
+    return None
+
+
+def read_shared_frame(encoded_location: str, size_bytes: int, chunk_id: str) -> Frame:
+    """Raise OSError if this process cannot open the ring, and CorruptChunkError if the slot was reused."""
+    location = msgspec.json.decode(encoded_location, type=_Location)
+    path = f"/proc/{location.process_id}/fd/{location.descriptor}"
+    if not os.readlink(path).startswith(f"/memfd:{location.ring_name}"):
+        raise FileNotFoundError(f"{path} is not the ring, whose process is in another PID namespace")
+    frame = allocate_frame(size_bytes)
+    with open(path, "rb", buffering=0) as file:
+        os.preadv(file.fileno(), [frame.data], location.offset)
+    verify_frame(frame, chunk_id)
+    return frame
