@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from privmm.field.gemm import multiply
+from privmm.field.gemm import PackedMatrix, multiply, pack_right
 from privmm.field.packing import pack_residues
+from privmm.field.primes import PRIMES
 from privmm.protocol.connection import PeerError
 from privmm.protocol.messages import ShareHeld, ShareLost
 from privmm.protocol.specs import ShareSpec
@@ -13,10 +14,12 @@ from privmm.worker.share_store import ShareStore
 from tests.waiting import wait_until_async
 
 VALUES = np.random.default_rng(0).integers(-2025, 2026, (2, 5, 70), np.int16)
+PACKED_BYTES = 3 * VALUES.size // 2
 CORRUPTIONS = {
     "empty": lambda data: b"",
     "truncated": lambda data: data[:-1],
     "flipped bit": lambda data: data[:-9] + bytes([data[-9] ^ 1]) + data[-8:],
+    "flipped residue": lambda data: data[:99] + bytes([data[99] ^ 1]) + data[100:],
     "zeroed tail": lambda data: data[:100].ljust(len(data), b"\0"),
     "other version": lambda data: data.replace(b"privmm-share-", b"privmm-share+"),
 }
@@ -82,6 +85,19 @@ async def test_corrupt_file_is_a_miss(tmp_path, name):
     assert (store.cache.list_shares(), store.reports) == ([], [ShareLost("set-0")])
 
 
+@pytest.mark.parametrize("shape", [(1, 1, 1), (3, 7, 33), (4, 513, 257)])
+def test_file_holds_a_share_of_b_in_twelve_bits_a_residue(tmp_path, shape):
+    values = np.stack([np.resize(np.arange(q) - q // 2, shape[1:]) for q in PRIMES[: shape[0]]])
+    files, share, out = (
+        ShareFiles(tmp_path, 1),
+        pack_right(values.astype(np.int16)),
+        PackedMatrix.allocate(shape),
+    )
+    assert files.write_share("set-0", share.data) and files.read_share("set-0", out.data)
+    assert np.array_equal(out.data, share.data)
+    assert files.list_sizes()["set-0"] < 1.5 * share.data.size + 40
+
+
 def test_file_of_another_sharing_or_point_is_a_miss(tmp_path):
     files, out = ShareFiles(tmp_path, 1), np.empty_like(VALUES)
     assert files.write_share("set-0", VALUES) and files.read_share("set-0", out)
@@ -99,7 +115,7 @@ async def test_worker_neither_claims_nor_keeps_the_shares_of_an_earlier_credenti
 
 
 async def test_least_recently_used_share_is_deleted_at_capacity(tmp_path):
-    store = Store(tmp_path, memory_bytes=VALUES.nbytes, disk_bytes=2 * VALUES.nbytes + 100)
+    store = Store(tmp_path, memory_bytes=VALUES.nbytes, disk_bytes=2 * PACKED_BYTES + 100)
     for sharing_id in ("set-0", "set-1"):
         await store.receive_share(create_spec(sharing_id))
     for count in (1, -1):
@@ -110,7 +126,7 @@ async def test_least_recently_used_share_is_deleted_at_capacity(tmp_path):
 
 
 async def test_share_above_the_disk_budget_is_not_written(tmp_path):
-    store = Store(tmp_path, memory_bytes=VALUES.nbytes, disk_bytes=VALUES.nbytes - 1)
+    store = Store(tmp_path, memory_bytes=VALUES.nbytes, disk_bytes=PACKED_BYTES - 1)
     await store.receive_share(create_spec("set-0"))
     assert (store.cache.list_shares(), list(tmp_path.iterdir())) == (["set-0"], [])
 

@@ -61,8 +61,10 @@ class PackedMatrix:
 
     @classmethod
     def allocate(cls, shape: tuple[int, int, int]) -> "PackedMatrix":
-        """Return an aligned, uninitialised matrix, whose `data` the caller fills."""
-        return cls(shape, allocate_aligned(_get_data_size(shape)).view(np.int16))
+        """Return an aligned matrix with zero padding, whose panels the caller fills."""
+        data = allocate_aligned(_get_data_size(shape))
+        data[-_PADDING_SIZE:] = 0
+        return cls(shape, data.view(np.int16))
 
     def check_row_range(self, start: int, stop: int) -> None:
         """Raise ValueError unless the rows from `start` to `stop` can be written by themselves."""
@@ -199,6 +201,5 @@ def pack_right(right: Residues) -> PackedMatrix:
     check_prime_count(len(right))
     right, strides = prepare_right(right)
     packed = PackedMatrix.allocate((right.shape[0], right.shape[1], right.shape[2]))
-    packed.data[-_PADDING_SIZE // 2 :] = 0
     _pack_matrix(get_address(packed.data), get_address(right), *right.shape, *strides)
     return packed

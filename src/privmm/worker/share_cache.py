@@ -1,6 +1,6 @@
 """A worker's account of its shares: which are in memory or on disk, and which to write back or evict.
 
-It does no I/O, and never looks into a buffer.
+It does no I/O, and never looks into a buffer. Sizes are those in memory, also for the shares on disk.
 """
 
 from collections import Counter, OrderedDict, deque

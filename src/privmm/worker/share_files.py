@@ -1,17 +1,33 @@
-"""Shares on a worker's disk. A file is a magic string, the point, an xxh3 digest and raw int16 values."""
+"""Shares on a worker's disk. A file is a magic string, the point, 12-bit residues and an xxh3 digest.
+
+All residues are packed as those of the largest prime. The digest covers the unpacked values.
+"""
 
 import contextlib
 import logging
 from pathlib import Path
 
+import numpy as np
 import xxhash
 
-from privmm.field.primes import Residues
+from privmm.field.packing import pack_residues, unpack_residues
+from privmm.field.primes import Residues, get_packed_size
 
-_MAGIC = b"privmm-share-2\n\0"  # The version covers the digest's input, and the layout of a PackedMatrix.
-_DIGEST_BYTES = 16
+_MAGIC = b"privmm-share-3\n\0"  # The version covers the digest's input, and the layout of a PackedMatrix.
+_SLICE_LENGTH = 1 << 18
+"""This many residues stay in the CPU's cache from the system call to the digest."""
+_SLICE_BYTES = get_packed_size(_SLICE_LENGTH)
 _SUFFIX = ".share"
 _logger = logging.getLogger(__name__)
+
+
+def get_unpacked_size(file_bytes: int) -> int:
+    """Return the memory of the shares that `file_bytes` of disk hold."""
+    return 4 * file_bytes // 3
+
+
+def _split_values(values: Residues) -> list[Residues]:
+    return np.split(values.reshape(1, -1), range(_SLICE_LENGTH, values.size, _SLICE_LENGTH), axis=1)
 
 
 def delete_share_files(directory: Path) -> None:
@@ -38,22 +54,32 @@ class ShareFiles:
         }
 
     def write_share(self, sharing_id: str, values: Residues) -> bool:
+        digest, buffer = self._create_digest(sharing_id), np.empty(_SLICE_BYTES, np.uint8)
         try:
             with self._get_path(sharing_id).open("wb") as file:
-                file.writelines([self._build_header(sharing_id, values), values.data])
+                file.write(self._prefix)
+                for residues in _split_values(values):
+                    file.write(pack_residues(residues, buffer[: get_packed_size(residues.size)]).data)
+                    digest.update(residues.data)
+                file.write(digest.digest())
         except OSError as error:
             _logger.warning("share_not_cached", extra={"error": str(error)})
             return False
         return True
 
     def read_share(self, sharing_id: str, out: Residues) -> bool:
-        """Fill `out`, and return whether the file was intact."""
-        try:
-            with self._get_path(sharing_id).open("rb") as file:
-                header, size_bytes = file.read(len(self._prefix) + _DIGEST_BYTES), file.readinto(out.data)
-        except OSError:
-            return False
-        return size_bytes == out.nbytes and header == self._build_header(sharing_id, out)
+        """Fill the contiguous `out`, and return whether the file was intact."""
+        digest, buffer = self._create_digest(sharing_id), memoryview(bytearray(_SLICE_BYTES))
+        with contextlib.suppress(OSError), self._get_path(sharing_id).open("rb", buffering=0) as file:
+            if file.read(len(self._prefix)) != self._prefix:
+                return False
+            for residues in _split_values(out):
+                size_bytes = file.readinto(buffer[: get_packed_size(residues.size)])
+                if not unpack_residues(buffer[:size_bytes], residues):
+                    return False
+                digest.update(residues.data)
+            return file.read(digest.digest_size) == digest.digest()
+        return False
 
     def delete_share(self, sharing_id: str) -> None:
         self._get_path(sharing_id).unlink(missing_ok=True)
@@ -61,7 +87,5 @@ class ShareFiles:
     def _get_path(self, sharing_id: str) -> Path:
         return self.directory / f"{sharing_id}{_SUFFIX}"
 
-    def _build_header(self, sharing_id: str, values: Residues) -> bytes:
-        digest = xxhash.xxh3_128(self._prefix + sharing_id.encode())
-        digest.update(values.data)
-        return self._prefix + digest.digest()
+    def _create_digest(self, sharing_id: str) -> xxhash.xxh3_128:
+        return xxhash.xxh3_128(self._prefix + sharing_id.encode())

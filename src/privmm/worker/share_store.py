@@ -13,7 +13,7 @@ from privmm.protocol.commands import Message
 from privmm.protocol.connection import PeerError
 from privmm.protocol.specs import ShareSpec
 from privmm.worker.share_cache import CachedShare, ShareCache
-from privmm.worker.share_files import ShareFiles, delete_share_files
+from privmm.worker.share_files import ShareFiles, delete_share_files, get_unpacked_size
 
 
 class ShareStore:
@@ -27,8 +27,9 @@ class ShareStore:
     ) -> None:
         self._files, self._loop = files, asyncio.get_running_loop()
         self._reader, self._writer = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
+        sizes = {key: get_unpacked_size(size_bytes) for key, size_bytes in files.list_sizes().items()}
         self.cache = ShareCache(
-            self, memory_bytes, disk_bytes, files.list_sizes(), send_report, on_usable_share
+            self, memory_bytes, get_unpacked_size(disk_bytes), sizes, send_report, on_usable_share
         )
 
     def add_tile(self, spec: ShareSpec, tile_index: int, payload: memoryview) -> None:
