@@ -64,7 +64,7 @@ def test_consumer_gets_the_product_whether_or_not_it_can_read_shared_frames(monk
     monkeypatch.setattr(block_reader, "read_shared_frame", read_or_fail)
     with start_cluster(4, 1) as cluster, cluster.connect() as client:
         for seed, error_type in enumerate((None, CorruptChunkError, PermissionError)):
-            a, b, expected = draw_inputs(seed, 2000, 8, 1000)
+            a, b, expected = draw_inputs(seed, 16_000, 8, 1000)
             summary = client.run_batch({"a": a}, {"b": b}, consumer=check_product, deadline_s=TIMEOUT_S)
             assert (summary.succeeded_count, summary.failures) == (1, {})
             assert error_type in outcomes
