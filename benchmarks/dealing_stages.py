@@ -8,18 +8,18 @@ from collections.abc import Callable
 
 import numpy as np
 
-from privmm.coding.dealing import compute_mac, deal_tile, evaluate_subshares, rebuild_tiles
+from privmm.coding.dealing import compute_mac, compute_tile_macs, deal_tile, evaluate_subshares, rebuild_tiles
 from privmm.coding.geometry import Slicing
 from privmm.coding.masks import KeyStream, Purpose, draw_keys, fill_uniform
 from privmm.coding.parameters import Code, Side
 from privmm.field.gemm import multiply_and_pack
 from privmm.field.polynomial import build_vandermonde
 
-CODE = Code(43, 1, 2, 30, 30, 4)
+CODE = Code(27, 1, 2, 30, 30, 4)
 POINTS = list(range(1, 271))
-SLICE_COUNT, LIAR_COUNT = 180, 30
-TILE_SIZE, TILE_COUNT = 57_000, 32
-SHARE_SIZES: dict[Side, float] = {"a": 4e9 / 43 / 40, "b": 8e7 / 2 / 10}
+SLICE_COUNT, LIAR_COUNT = 186, 27
+TILE_SIZE, TILE_COUNT = 72_000, 45
+SHARE_SIZES: dict[Side, float] = {"a": 4e9 / 27 / 40, "b": 8e7 / 2 / 10}
 """The residues of one prime that each worker gets for one job."""
 
 
@@ -51,13 +51,12 @@ def measure_stages(side: Side) -> dict[str, float]:
     )
     wrong_subshares, points = subshares.copy(), dict(enumerate(POINTS))
     wrong_subshares[:LIAR_COUNT] = subshares[-LIAR_COUNT:]
-    macs = [compute_mac(key, position, tiles[0]) for position in range(TILE_COUNT)]
+    macs = [compute_mac(key, position, tiles[0], CODE.prime_count) for position in range(TILE_COUNT)]
     assert len(rebuild_tiles(slicing, wrong_subshares, points, key, macs).wrong_rows) == LIAR_COUNT
     shard_stages: dict[str, Callable[[], object]] = {
-        "shard: encode every recipient's tile": lambda: [
-            multiply_and_pack(powers[:, n : n + 90], coefficients) for n in range(0, len(POINTS), 90)
-        ],
-        "shard: AES-GMAC": lambda: [compute_mac(key, 0, tile) for tile in tiles],
+        "shard: the MAC of every recipient's tile": lambda: compute_tile_macs(
+            slicing, 0, coefficients, POINTS, [key] * len(POINTS)
+        ),
         "shard: SHA-256, for comparison": lambda: [hashlib.sha256(tile.data).digest() for tile in tiles],
         "shard: draw z and encode for the dealers": lambda: deal_tile(
             slicing, coefficients, POINTS, fill_masks

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from privmm.coding.dealing import compute_mac, deal_tile, evaluate_subshares, rebuild_tiles
+from privmm.coding.dealing import compute_mac, compute_tile_macs, deal_tile, evaluate_subshares, rebuild_tiles
 from privmm.coding.geometry import Slicing
 from privmm.field.gemm import multiply_and_pack
 from privmm.field.packing import pack_residues
@@ -33,7 +33,9 @@ class Dealing:
 
         tiles = [draw_residues(generator, slicing.prime_count, len(EXPONENTS), n) for n in slicing.tile_sizes]
         self.expected_tiles = [multiply_and_pack(powers, tile)[0] for tile in tiles]
-        self.macs = [compute_mac(MAC_KEY, *item) for item in enumerate(self.expected_tiles)]
+        self.macs = [
+            compute_tile_macs(slicing, *item, [RECIPIENT_POINT], [MAC_KEY])[0] for item in enumerate(tiles)
+        ]
         inputs = [deal_tile(slicing, tile, self.points, fill_uniform) for tile in tiles]
         assert sum(item.shape[1] for item in inputs) == slicing.dealer_size_bytes
         self.subshares = np.stack(
@@ -96,3 +98,19 @@ def test_too_many_wrong_dealers_never_give_a_wrong_tile(seed):
 def test_no_dealer_has_point_zero():
     with pytest.raises(ValueError, match="every point must be from 1"):
         deal_tile(Slicing(1, [0], 1, 1, [1]), np.zeros((1, 1, 1), np.int16), [0, 1], lambda *_: None)
+
+
+@pytest.mark.parametrize("size", [1, 2047, 2048, 4225])
+def test_a_shard_and_a_recipient_compute_the_same_mac_of_every_byte(size):
+    generator, points = np.random.default_rng(size), list(range(1, 120))
+    coefficients, keys = (
+        draw_residues(generator, 3, len(EXPONENTS), size),
+        [generator.bytes(32) for _ in points],
+    )
+    macs = compute_tile_macs(Slicing(3, EXPONENTS, 1, 1, [size]), 7, coefficients, points, keys)
+    tiles = multiply_and_pack(build_vandermonde(points, EXPONENTS, 3), coefficients)
+    assert macs == [compute_mac(key, 7, tile, 3) for key, tile in zip(keys, tiles, strict=True)]
+    for index in range(tiles.shape[1]):
+        tile = tiles[0].copy()
+        tile[index] ^= 1
+        assert compute_mac(keys[0], 7, tile, 3) != macs[0]

@@ -168,7 +168,8 @@ class View:
             ]
             if all(tile is not None for tile in tiles):
                 values = (np.reshape(tiles, (len(primes), -1)) + primes // 2) % primes - primes // 2
-                if mac != compute_mac(seal.mac_key, position, pack_residues(values.astype(np.int16))):
+                tile = pack_residues(values.astype(np.int16))
+                if mac != compute_mac(seal.mac_key, position, tile, len(primes)):
                     raise AuditError(f"the worker at {point} got a MAC that is not of its own tile")
                 self.counts["checked MACs"] += 1
 

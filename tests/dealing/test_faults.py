@@ -1,6 +1,7 @@
 """Every recipient gets its tiles, whatever the dealers and the other recipients do."""
 
 import math
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -210,6 +211,21 @@ def test_a_worker_without_a_port_receives_and_does_not_deal():
     mesh.run_until_idle()
     mesh.check_tiles()
     assert not portless.list_received(messages.OpenDealing) and not list_direct_workers(mesh)
+
+
+def test_recipients_that_pull_at_different_times_share_few_evaluations(monkeypatch):
+    mesh = Mesh()
+    dealer = mesh.workers[0].dealer
+    dealer.evaluate_subshares = evaluate_subshares = Mock(wraps=dealer.evaluate_subshares)
+    for index, worker in enumerate(mesh.workers[8:]):
+        worker.shard_latency_s = 0.1 * (index + 1)
+    for _ in range(5):
+        mesh.order_share(mesh.workers[8:], mesh.workers[:8])
+        mesh.run_until(lambda: not mesh.state.transfers)
+    size_bytes = next(iter(mesh.dealings.values())).subshare_size_bytes
+    monkeypatch.setattr("privmm.worker.peers.dealer._MAX_EVALUATED_BYTES", 4 * size_bytes)
+    mesh.run_until_idle()
+    assert evaluate_subshares.call_count == 5 and not list_direct_workers(mesh)
 
 
 def test_a_dealer_without_memory_refuses():

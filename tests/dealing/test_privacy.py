@@ -210,7 +210,7 @@ def test_the_rank_test_finds_a_reused_z(monkeypatch):
 def test_equal_tiles_of_one_dealing_have_different_macs():
     """Two messages under one key and nonce would reveal GMAC's hash key."""
     tile = np.zeros(3, np.uint8)
-    assert compute_mac(bytes(32), 0, tile) != compute_mac(bytes(32), 1, tile)
+    assert compute_mac(bytes(32), 0, tile, 1) != compute_mac(bytes(32), 1, tile, 1)
 
 
 def test_a_sharing_that_expires_during_a_tile_sends_no_dealers_tile_and_no_mac():

@@ -17,7 +17,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.ciphers import AEADEncryptionContext, Cipher, algorithms, modes
 
 from privmm.coding.geometry import Slicing
 from privmm.coding.parameters import divide_up
@@ -29,6 +29,8 @@ from privmm.field.reed_solomon import locate_errors
 from privmm.field.tasks import unpack_rows
 
 _NONCE_SIZE_BYTES = 12
+_MAC_BLOCK_LENGTH, _MAC_GROUP_SIZE = 2048, 54
+"""A block of this many residues, packed for this many recipients, fits the L2 cache."""
 _PROJECTION_COUNT = 2
 """Each misses a wrong subshare with probability about 1/p. A miss costs only the direct path."""
 
@@ -40,9 +42,40 @@ class RebuiltTiles(NamedTuple):
     """The subshares that were found wrong. Without `tiles`, some of them may be right."""
 
 
-def compute_mac(key: bytes, position: int, tile: Bytes) -> bytes:
-    """Return the AES-GMAC of the packed tile at `position` in a dealing. `key` must serve one dealing."""
-    return AESGCM(key).encrypt(position.to_bytes(_NONCE_SIZE_BYTES), b"", tile.data)
+def compute_mac(key: bytes, position: int, tile: Bytes, prime_count: int) -> bytes:
+    """Return the AES-GMAC of the packed tile at `position` in a dealing. `key` must serve one dealing.
+
+    The message is the tile in blocks of _MAC_BLOCK_LENGTH residues, each with all its primes.
+    """
+    rows, block_bytes = tile.reshape(prime_count, -1), get_packed_size(_MAC_BLOCK_LENGTH)
+    context = _start_mac(key, position)
+    for start in range(0, rows.shape[1], block_bytes):
+        context.authenticate_additional_data(rows[:, start : start + block_bytes].tobytes())
+    return _finish_mac(context)
+
+
+def compute_tile_macs(
+    slicing: Slicing, position: int, coefficients: Residues, points: Sequence[int], keys: Sequence[bytes]
+) -> list[bytes]:
+    """Return `compute_mac` of the tile of each of `points`. The encoded blocks stay in the CPU's cache."""
+    powers = _build_powers(tuple(points), tuple(slicing.exponents), slicing.prime_count)
+    contexts = [_start_mac(key, position) for key in keys]
+    for start in range(0, coefficients.shape[2], _MAC_BLOCK_LENGTH):
+        block = coefficients[..., start : start + _MAC_BLOCK_LENGTH]
+        for first in range(0, len(points), _MAC_GROUP_SIZE):
+            group = slice(first, first + _MAC_GROUP_SIZE)
+            for context, row in zip(contexts[group], multiply_and_pack(powers[:, group], block), strict=True):
+                context.authenticate_additional_data(row.data)
+    return list(map(_finish_mac, contexts))
+
+
+def _start_mac(key: bytes, position: int) -> AEADEncryptionContext:
+    return Cipher(algorithms.AES256(key), modes.GCM(position.to_bytes(_NONCE_SIZE_BYTES))).encryptor()
+
+
+def _finish_mac(context: AEADEncryptionContext) -> bytes:
+    context.finalize()
+    return context.tag
 
 
 def deal_tile(
@@ -55,8 +88,6 @@ def deal_tile(
 
     `fill_uniform` gets a prime's index and a flat array. Its residues are z, and must never be used again.
     """
-    if not all(1 <= point <= MAX_POINT for point in dealer_points):  # F(0, .) is a slice of f.
-        raise ValueError(f"every point must be from 1 to {MAX_POINT}")
     prime_count, exponent_count, size = coefficients.shape
     length = divide_up(size, slicing.slice_count)
     full_count, remainder = divmod(size, length)
@@ -68,7 +99,7 @@ def deal_tile(
         slices[:, :, full_count, :remainder] = coefficients[..., size - remainder :]
     for prime_index, masks in enumerate(terms[:, slicing.slice_count :]):
         fill_uniform(prime_index, masks.reshape(-1))
-    powers = _build_dealer_powers(tuple(dealer_points), slicing.threshold, prime_count)
+    powers = _build_powers(tuple(dealer_points), tuple(range(slicing.threshold)), prime_count)
     return multiply_and_pack(powers, terms.reshape(prime_count, slicing.threshold, -1))
 
 
@@ -103,7 +134,8 @@ def rebuild_tiles(
         if not wrong_indexes:
             residues = multiply(matrix, values).reshape(slicing.prime_count, -1)
             tile = pack_residues(residues[:, : slicing.tile_sizes[position]])
-            if secrets.compare_digest(compute_mac(mac_key, position, tile), macs[position]):
+            mac = compute_mac(mac_key, position, tile, slicing.prime_count)
+            if secrets.compare_digest(mac, macs[position]):
                 tiles.append(tile)
                 continue
         values, wrong_indexes = unpack_rows(subshares[rows, columns], slicing.prime_count, length)
@@ -130,5 +162,9 @@ def _iterate_slices(slicing: Slicing) -> Iterator[tuple[int, slice]]:
 
 
 @lru_cache(maxsize=16)
-def _build_dealer_powers(points: tuple[int, ...], term_count: int, prime_count: int) -> Residues:
-    return build_vandermonde(points, range(term_count), prime_count)
+def _build_powers(points: tuple[int, ...], exponents: tuple[int, ...], prime_count: int) -> Residues:
+    if not all(
+        1 <= point <= MAX_POINT for point in points
+    ):  # F(0, .) is a slice of f, and f(0) is plaintext.
+        raise ValueError(f"every point must be from 1 to {MAX_POINT}")
+    return build_vandermonde(points, exponents, prime_count)

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from privmm.chunks.concurrency import run_computation
-from privmm.coding.dealing import compute_mac, deal_tile
+from privmm.coding.dealing import compute_tile_macs, deal_tile
 from privmm.coding.masks import KeyStream, Purpose, draw_keys, fill_uniform
 from privmm.coding.sharing import Source
 from privmm.coding.verification import Projector
@@ -32,9 +32,16 @@ from privmm.protocol.dealing_messages import DealingDone, DealingFailed, Dealing
 from privmm.protocol.specs import Run
 
 _REPORT_REFUND_S = 1e-4
-_MAC_GROUP_BYTES = 32 << 20
-"""Of the tiles that are encoded at once. Each group reads all the coefficients from memory."""
 _logger = logging.getLogger(__name__)
+
+
+def _compute_dealing(
+    step: steps.DealTile, coefficients: Residues, read_random: Callable[[int], Bytes]
+) -> tuple[list[memoryview], list[bytes]]:
+    flat = coefficients.reshape(*coefficients.shape[:2], -1)
+    macs = compute_tile_macs(step.slicing, step.position, flat, step.recipient_points, step.mac_keys)
+    inputs = deal_tile(step.slicing, flat, step.dealer_points, functools.partial(fill_uniform, read_random))
+    return [row.data for row in inputs], macs
 
 
 class _StepRunner:
@@ -81,34 +88,15 @@ class _StepRunner:
         operand = self.segment.operand
         if not operand.sharing_set.chunks:
             read_random = KeyStream(draw_keys(1), Purpose.MASK).read
-            return await run_computation(
-                coefficients.size, self._compute_dealing, step, coefficients, read_random
-            )
+            return await run_computation(coefficients.size, _compute_dealing, step, coefficients, read_random)
         try:
             if operand.entropy_device:
                 device = open_device(Path(operand.entropy_device))
                 read_random = functools.partial(device.read_uniform, is_cancelled=threading.Event())
-                return await asyncio.to_thread(self._compute_dealing, step, coefficients, read_random)
+                return await asyncio.to_thread(_compute_dealing, step, coefficients, read_random)
         except (OSError, PrivmmError) as error:
             _logger.warning("dealing_skipped", extra={"error": str(error)})
         return None
-
-    def _compute_dealing(
-        self, step: steps.DealTile, coefficients: Residues, read_random: Callable[[int], Bytes]
-    ) -> tuple[list[memoryview], list[bytes]]:
-        sharing, macs = self.segment.sharing, list[bytes]()
-        group_size = 1 + _MAC_GROUP_BYTES // sharing.packed_tile_size_bytes
-        for start in range(0, len(step.mac_keys), group_size):
-            tiles = sharing.encode_tile(coefficients, step.recipient_points[start : start + group_size])
-            macs += [
-                compute_mac(key, step.position, tile)
-                for key, tile in zip(step.mac_keys[start:], tiles, strict=False)
-            ]
-        flat_coefficients = coefficients.reshape(*coefficients.shape[:2], -1)
-        fill_masks = functools.partial(fill_uniform, read_random)
-        return [
-            row.data for row in deal_tile(step.slicing, flat_coefficients, step.dealer_points, fill_masks)
-        ], macs
 
     def _build_tile(self, tile_index: int) -> Residues:
         coefficients = self.segment.sharing.build_coefficients(self._source, tile_index)
