@@ -34,3 +34,9 @@ This overstates the night in two ways:
 I gave the cluster back after this run, so **direct and dealt, and one-core workers, are not compared yet**. The batch was a poor choice: with B reused three times, shares took two thirds of it,
 and the direct path would have needed about 25 minutes. With coordinators this small, no run could have shown what a worker's second core gains.
 The comparison needs coordinators of four cores, as in the night, and more reuse.
+
+## The comparison: question, written before the run
+
+The first trial left the question open: how do direct, dealt, and dealt and collected compare on one cluster, and what does a worker's second core gain? One machine has neither the tunnel nor the cores.
+This cluster has three of the night's coordinators (4 cores, 4 shards, one `--part` each) and a quarter of its fleet: 76 workers with T = 7, on 38 machines of four cores.
+Half the night's inner dimension then keeps the ratio of the workers' time to the trusted machines'. The batch is 2 x 9 jobs of 75,000 x 10,000 x 4,000.
