@@ -7,17 +7,18 @@ import argparse
 import contextlib
 import json
 import os
+import re
 import time
 
 import psutil
 
 
 def list_processes(pattern):
-    """Return the command, resident bytes and CPU-seconds of each process whose command has `pattern`."""
+    """Return the command, resident bytes and CPU-seconds of each process that matches `pattern`."""
     processes = {}
     for process in psutil.process_iter():
         with contextlib.suppress(psutil.Error):
-            if pattern in (command := " ".join(process.cmdline())) and process.pid != os.getpid():
+            if re.search(pattern, command := " ".join(process.cmdline())) and process.pid != os.getpid():
                 times = process.cpu_times()
                 processes[process.pid] = [command[:120], process.memory_info().rss, times.user, times.system]
     return processes
@@ -26,7 +27,7 @@ def list_processes(pattern):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--period-s", type=float, default=5)
-    parser.add_argument("--pattern", default="privmm", help="selects the processes to list")
+    parser.add_argument("--pattern", default="privmm", help="a regular expression for the commands to list")
     parser.add_argument("--directory", default=".", help="on the disk to report")
     arguments = parser.parse_args()
     while True:

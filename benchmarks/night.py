@@ -2,7 +2,8 @@
 
 The default is the main job at one tenth in each dimension, on a local cluster. The night is one
 `Client.run_batch`, whose consumer checks and discards each product.
-Large inputs are generated as they are read.
+Large inputs are generated as they are read. Each product's checksum is compared after the clock has stopped.
+A client that is started again with its `--events` file resumes its part.
 Usage: python -m benchmarks.night --help
 """
 
@@ -24,6 +25,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 
 import privmm
 from benchmarks.common.blas import measure_blas_seconds
+from benchmarks.common.json_lines import read_lines
 from benchmarks.common.workload import ProductChecker, RandomMatrix
 from privmm.cli.options import SIZE
 from privmm.client.batch.summary import CpuMeter
@@ -33,7 +35,6 @@ FULL_SHAPE = (200_000, 20_000, 4_000)
 LYING_BEHAVIORS = ("random", "single_entry", "late", "replay", "malformed")
 SLOWDOWN = 3
 POLL_PERIOD_S = 0.3
-CHECK_DELAY_S = 100
 
 
 def parse_arguments(**defaults):
@@ -65,8 +66,7 @@ def parse_arguments(**defaults):
     add("--macs-per-second", type=float, help="of a worker at full speed; needed by --slowed")
     add("--slowed", type=int, default=0, help=f"workers that are {SLOWDOWN}x slower")
     add("--swing-period-s", type=float, help="redraw the slowed workers this often")
-    add("--background-checks", action="store_true", help="compute the expected values during the night")
-    add("--events", type=Path, help="write each job's times and traffic here, as JSON lines")
+    add("--events", type=Path, help="append each job's checksum, times and traffic, as JSON lines")
     parser.set_defaults(**defaults)
     arguments = parser.parse_args()
     if arguments.slowed and not arguments.macs_per_second:
@@ -149,7 +149,8 @@ class Night:
         self.cohorts = [RandomMatrix((rows, inner), (seed, 0, n), *a_type) for n in range(arguments.cohorts)]
         self.models = [RandomMatrix((inner, columns), (seed, 1, n), *b_type) for n in range(arguments.models)]
         self._checker = ProductChecker(arguments.shape, seed)
-        self.events = []
+        path = arguments.events
+        self._start, *self.events = read_lines(path) if path and path.exists() else [None]
 
     def run_batch(self, pairs, name="night", matrices=None, **options):
         """Return the seconds, trusted CPU-seconds, share bytes and piece bytes of all parts.
@@ -163,40 +164,32 @@ class Night:
             repeats[a, b] += 1
         features = {names[0]: self.cohorts[a] for names, (a, _) in pairs_by_names.items()}
         weights = {names[1]: self.models[b] for names, (_, b) in pairs_by_names.items()}
-        executor, compute_summary = ThreadPoolExecutor(1), self._checker.compute_expected_summary
-        has_first_block = threading.Event()
-        if arguments.background_checks:  # The first upload needs the client's cores.
-            executor.submit(has_first_block.wait, CHECK_DELAY_S)
-        expected = {
-            (a, b): executor.submit(compute_summary, self.cohorts[a], self.models[b]) for a, b in repeats
-        }
-        executor.shutdown(wait=not arguments.background_checks)
+        earlier_events = [event for event in self.events if event["batch"] == name]
 
-        def check_product(product, blocks):
-            has_first_block.set()
-            pair, finished_s = (
-                pairs_by_names[product.features, product.weights],
-                time.monotonic() - started_at,
-            )
-            if self._checker.summarize_product(blocks) != expected[pair].result():
-                raise privmm.JobFailedError(f"the product of cohort and model {pair} is wrong")
-            times = {"submitted_s": product.job.info.submitted_at - wall_started_at, "finished_s": finished_s}
-            self._record_event(
-                product.job, times | {"pair": pair, "downloaded_s": time.monotonic() - started_at}
-            )
+        def record_product(product, blocks):
+            finished_s, names = time.time() - start["started_at"], (product.features, product.weights)
+            event = {"batch": name, "names": names, "checksum": self._checker.summarize_product(blocks)}
+            event["submitted_s"] = product.job.info.submitted_at - start["started_at"]
+            event |= {"finished_s": finished_s, "downloaded_s": time.time() - start["started_at"]}
+            if arguments.events:
+                status = product.job.get_status()
+                event |= {key: getattr(status, key) for key in ("sent_bytes", "received_bytes", "peer_bytes")}
+                self._write_event(event | {"plan": status.plan.reason})
+            self.events.append(event)
 
-        with self._start_together(name):
+        with contextlib.nullcontext(self._start) if self._start else self._start_together(name) as start:
             meter, traffic = CpuMeter(client), self._get_traffic()
             with meter.measure_cpu():
-                started_at, wall_started_at = time.monotonic(), time.time()
                 summary = client.run_batch(
                     *(
                         {key: matrices.get(item, item) for key, item in side.items()}
                         for side in (features, weights)
                     ),
-                    consumer=check_product,
+                    consumer=record_product,
                     pairs=pairs_by_names,
-                    name=f"{name}-{self._run_token}",
+                    completed_pairs=[tuple(event["names"]) for event in earlier_events],
+                    name=f"{name}-{start['token']}",
+                    batch_id=f"night{start['token']}",
                     part=(arguments.client_index, arguments.clients),
                     download_count=arguments.downloads,
                     window=arguments.window,
@@ -205,9 +198,14 @@ class Night:
                     **options,
                 )
                 self._wait_for_parts(summary.batch_id)
-                elapsed_s = time.monotonic() - started_at
+                elapsed_s = time.time() - start["started_at"]
         time.sleep(1)  # Shards report their traffic about twice a second.
         changes = [np.maximum(0, value - traffic.get(key, 0)) for key, value in self._get_traffic().items()]
+        self.summary = summary
+        for event in (event for event in self.events if event["batch"] == name):
+            a, b = pairs_by_names[tuple(event["names"])]
+            if event["checksum"] != self._checker.compute_expected_summary(self.cohorts[a], self.models[b]):
+                sys.exit(f"the product of cohort {a} and model {b} is wrong")
         return np.array([elapsed_s, meter.cpu_s, *sum(changes)])
 
     def count_excluded_workers(self):
@@ -215,14 +213,16 @@ class Night:
 
     @contextlib.contextmanager
     def _start_together(self, name):
-        """Wait for the other clients. Each stores a marker matrix once it is ready."""
+        """Wait for the other clients. Each stores a marker matrix once it is ready. Yield the first event."""
         client, arguments = self._client, self._arguments
         names = [f"{name}-ready-{index}" for index in range(arguments.clients)]
         marker = client.upload([[0]], name=names[arguments.client_index], overwrite=True, ttl_s=86400)
         try:
             markers = [wait_for_matrix(client, item) for item in names]
-            self._run_token = markers[0].id[-8:]
-            yield
+            start = {"token": markers[0].id[-8:], "started_at": time.time()}
+            if arguments.events:
+                self._write_event(start)
+            yield start
         finally:
             client.delete(marker)
 
@@ -240,13 +240,9 @@ class Night:
         coordinators = self._client.get_cluster_status().coordinators
         return {info.name: np.array([info.sent_bytes, info.received_bytes]) for info in coordinators}
 
-    def _record_event(self, job, event):
-        self.events.append(event)
-        if self._arguments.events:
-            status = job.get_status()
-            traffic = {"sent_bytes": status.sent_bytes, "received_bytes": status.received_bytes}
-            with self._arguments.events.open("a") as file:
-                print(json.dumps(event | traffic | {"plan": status.plan.reason}), file=file)
+    def _write_event(self, event):
+        with self._arguments.events.open("a") as file:
+            print(json.dumps(event), file=file)
 
 
 def main():
@@ -261,7 +257,9 @@ def main():
     cpu_s, sent_bytes, received_bytes = np.array(usage) / job_count
     blas_s, client_usage = measure_blas_seconds(arguments.shape), resource.getrusage(resource.RUSAGE_SELF)
     upload_s = min((event["submitted_s"] for event in events), default=0)
-    print(f"{job_count} jobs of {' x '.join(map(str, arguments.shape))}: every product is exact")
+    checked_count = len({tuple(event["names"]) for event in events})
+    print(f"{job_count} jobs of {' x '.join(map(str, arguments.shape))}")
+    print(f"all {checked_count} products of this client are exact")
     print(f"elapsed {elapsed_s:.1f} s, of which upload {upload_s:.1f} s")
     print(f"{excluded_count} workers are excluded")
     print("latency from submission: p50 {:.1f} s, p99 {:.1f} s".format(*np.percentile(latencies_s, [50, 99])))

@@ -19,7 +19,7 @@ from privmm.cli.options import SIZE
 from privmm.config import WorkerConfig, load_config
 from privmm.field.compilation import compile_kernels
 from privmm.machine import raise_file_limit
-from privmm.runtime import configure_logging, run_service
+from privmm.runtime import configure_logging, keep_freed_buffers, run_service
 from privmm.testing import WorkerProfile
 from privmm.testing.worker import ProfiledWorker
 
@@ -76,6 +76,7 @@ def main():
     arguments = parser.parse_args()
     configure_logging()
     raise_file_limit()
+    keep_freed_buffers()
     compile_kernels()
     *others, last = enumerate(arguments.directories, arguments.first_index)
     for index, directory in others:

@@ -13,6 +13,8 @@ class RandomMatrix:
     def __init__(self, shape, seed, dtype=np.int16, value_range=None):
         self.shape, self.dtype, self._seed, self._value_range = shape, np.dtype(dtype), seed, value_range
         self._block_height = max(1, _BLOCK_BYTES // (shape[1] * self.dtype.itemsize))
+        self.privmm_version = repr((shape, seed, str(self.dtype), value_range))
+        """As an object store's version does, it spares a batch the hashing of the values."""
         self._values = None
         if shape[0] * shape[1] * self.dtype.itemsize <= _MAX_RESIDENT_BYTES:
             self._values = self[0 : shape[0]]
