@@ -21,7 +21,7 @@ class Session:
 
     def __init__(self, point, is_writable=True, buffered_bytes=0):
         self.key, self.identity = str(point), Identity("worker", str(point), point, "")
-        self.holder_id = get_holder_id(self.key, point)
+        self.holder_id = get_holder_id(self.key, point, "")
         self.is_active, self.is_writable, self.buffered_bytes = True, is_writable, buffered_bytes
         self.tiles, self.payloads = [], []
 

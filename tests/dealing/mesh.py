@@ -43,7 +43,7 @@ class Worker(RoleRouter):
         self._mesh, self._clock, self.key = mesh, mesh.clock, name or str(point)
         self.identity, self.holder_id = (
             Identity("worker", self.key, point, ""),
-            get_holder_id(self.key, point),
+            get_holder_id(self.key, point, ""),
         )
         self.peer = Peer(self.key, point, os.urandom(32))
         self.is_active = self.is_writable = True

@@ -31,6 +31,7 @@ ANALYST_PREFIXES = (
     "/v1/runs",
     "/v1/fleet",
 )
+PROVISIONER_PREFIXES = ("/v1/provisioning/", "/v1/renewals", "/v1/coordinators")
 CHUNK_ID = f"m-{'0' * 32}.{'0' * 24}"
 
 
@@ -45,18 +46,21 @@ def get_status(cluster, directory, method, path):
     return send_request(directory / "credential", port, method, re.sub(r"\{\w+\}", "absent", path), b"?")[0]
 
 
-@pytest.mark.parametrize("role", ["monitor", "analyst", "operator", "worker"])
+@pytest.mark.parametrize("role", ["monitor", "analyst", "provisioner", "operator", "worker"])
 def test_each_role_opens_exactly_its_api_routes(cluster, run_cli, role):
     if role == "worker":
         directory = cluster.workers[0].directory
     else:
-        directory = enroll_node(run_cli, cluster, "client", "--role", role)
+        directory = enroll_node(
+            run_cli, cluster, "client", "--role", role, *["--max-workers", 1] * (role == "provisioner")
+        )
     for route in ROUTES:
         is_for_analyst = route.path in ANALYST_READ_PATHS or route.path.startswith(ANALYST_PREFIXES)
         expected = {
             "worker": False,
             "monitor": route.path in MONITOR_PATHS,
             "analyst": route.path in MONITOR_PATHS or is_for_analyst,
+            "provisioner": route.path.startswith(PROVISIONER_PREFIXES),
             "operator": (route.method, route.path) != ("DELETE", "/v1/epoch"),
         }[role]
         assert (get_status(cluster, directory, route.method, route.path) != 403) == expected, route.path
@@ -64,9 +68,12 @@ def test_each_role_opens_exactly_its_api_routes(cluster, run_cli, role):
     assert statuses == {"token": 403, "worker": 400 if role == "worker" else 403}
 
 
-@pytest.mark.parametrize(("role", "expected"), [("monitor", [403, 403, 403]), ("analyst", [204, 404, 403])])
+@pytest.mark.parametrize(
+    ("role", "expected"), [("monitor", [403] * 3), ("provisioner", [403] * 3), ("analyst", [204, 404, 403])]
+)
 def test_roles_on_a_data_port(cluster, run_cli, role, expected):
-    directory = enroll_node(run_cli, cluster, "client", "--role", role) / "credential"
+    options = ["--max-workers", 1] * (role == "provisioner")
+    directory = enroll_node(run_cli, cluster, "client", "--role", role, *options) / "credential"
     port = cluster.coordinators[0].config.endpoint.get_data_port(0)
     requests = [("GET", "/ping"), ("GET", f"/chunks/{CHUNK_ID}"), ("PUT", f"/replicas/{CHUNK_ID}")]
     assert [send_request(directory, port, *request)[0] for request in requests] == expected

@@ -81,6 +81,16 @@ class Target:
             raise InvalidInputError(f"the profile is not of the cluster in {self.directory}: set --directory")
         return deployment
 
+    def uses_api_for_tokens(self) -> bool:
+        """Whether the credential is a provisioner's, or comes without a cluster directory."""
+        from privmm.deploy.deployment import SETTINGS_FILE_NAME
+        from privmm.protocol.identity import load_identity
+
+        if not (self.profile or self.credential_directory):
+            return False
+        identity = load_identity(self.load_config().credential_directory)
+        return identity.client_role == "provisioner" or not (self.directory / SETTINGS_FILE_NAME).exists()
+
     def connect(self) -> "Client":
         from privmm.client import Client
 
@@ -161,13 +171,16 @@ def open_client(
 
 
 def _require_workers(client: "Client", timeout_s: float) -> None:
-    """Wait for 2T + 1 active workers, because during a failover none is active until it has reconnected."""
+    """Wait for 2T + 1 active workers, because during a failover none is active until it has reconnected.
+
+    A fleet controller launches its workers only once a job is queued, so they count already.
+    """
     clock = client._connection.transport.clock
     deadline = clock.get_time() + timeout_s
     for poll_index in itertools.count():
         status = client.get_cluster_status()
         active_count, required_count = status.worker_counts["active"], 2 * status.collusion_threshold + 1
-        if active_count >= required_count:
+        if active_count + status.launchable_worker_count >= required_count:
             return
         problem = (
             f"{active_count} workers are active, and the collusion threshold of "

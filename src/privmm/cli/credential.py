@@ -10,6 +10,7 @@ from privmm.cli.options import (
     DIRECTORY,
     EXISTING_DIRECTORY,
     POSITIVE_INTEGER,
+    combine_options,
     directory_option,
     json_option,
     lifetime_option,
@@ -40,6 +41,8 @@ def create_enroll_command(role: Literal["worker", "client"]) -> click.Command:
 
         if name is not None and count > 1:
             raise click.UsageError("one name is one identity: omit NAME to use --count")
+        if (options.get("client_role") == "provisioner") != bool(options.get("max_worker_count")):
+            raise click.UsageError("--role provisioner needs --max-workers, which no other role takes")
         deployment = Deployment.load(directory)
         names = deployment.register_identities(role, [name] * count)
         try:
@@ -58,15 +61,21 @@ def create_enroll_command(role: Literal["worker", "client"]) -> click.Command:
     return enroll_nodes
 
 
-_add_role_option = click.option(
-    "--role",
-    "client_role",
-    type=click.Choice(["operator", "analyst", "monitor"]),
-    default="analyst",
-    help="An analyst handles matrices and jobs. A monitor reads health and metrics. An operator may do all.",
+_add_client_options = combine_options(
+    click.option(
+        "--role",
+        "client_role",
+        type=click.Choice(["operator", "analyst", "monitor", "provisioner"]),
+        default="analyst",
+        help="An analyst handles matrices and jobs. A monitor reads health and metrics. A provisioner admits "
+        "workers. An operator may do all.",
+    ),
+    click.option(
+        "--max-workers", "max_worker_count", type=POSITIVE_INTEGER, help="How many a provisioner may admit."
+    ),
 )
 client_group = click.Group(
-    "client", [_add_role_option(create_enroll_command("client"))], help="Enroll clients."
+    "client", [_add_client_options(create_enroll_command("client"))], help="Enroll clients."
 )
 
 
@@ -120,7 +129,8 @@ def renew_credentials(paths: tuple[Path, ...], lifetime_days: float | None, dire
 @pass_target
 def revoke_credential(target: Target, role: str, name: str, force: bool) -> None:
     """Permanently refuse every certificate of an identity."""
-    from privmm.deploy.fleet import revoke_coordinator, revoke_identities
+    from privmm.deploy.fleet import revoke_coordinator, revoke_identities, revoke_worker
+    from privmm.deploy.provisioner import revoke_key
     from privmm.protocol.identity import load_identity
 
     with target.connect() as client:
@@ -130,11 +140,14 @@ def revoke_credential(target: Target, role: str, name: str, force: bool) -> None
                 f"this command runs as {name}: enroll another client with --role operator, "
                 "and set --profile to it"
             )
-        deployment = target.load_deployment(client)
-        if role == "coordinator":
-            serials = revoke_coordinator(deployment, client, name, is_forced=force)
+        if role == "worker" and target.uses_api_for_tokens():
+            serials = [revoke_key(client, name)]
+        elif role == "worker":
+            serials = revoke_worker(target.load_deployment(client), client, name)
+        elif role == "coordinator":
+            serials = revoke_coordinator(target.load_deployment(client), client, name, is_forced=force)
         else:
-            serials = revoke_identities(deployment, client, role, [name])
+            serials = revoke_identities(target.load_deployment(client), client, role, [name])
     print_line(f"Revoked every certificate of {name}: {', '.join(serials)}.")
 
 

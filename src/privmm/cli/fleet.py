@@ -3,7 +3,8 @@
 import dataclasses
 import json
 import re
-from typing import BinaryIO
+import secrets
+from typing import TYPE_CHECKING, BinaryIO
 
 import click
 
@@ -11,6 +12,9 @@ from privmm.cli.connection import Target, pass_target
 from privmm.cli.options import POSITIVE_INTEGER, add_option, json_option
 from privmm.cli.output import print_json, print_line
 from privmm.errors import InvalidInputError, PrivmmError
+
+if TYPE_CHECKING:
+    from privmm.deploy.credentials.tokens import JoinToken
 
 _DAY_S = 24 * 3600
 _REVOCATION_TIMEOUT_S = 5.0
@@ -40,19 +44,20 @@ def create_tokens(
     """Print a single-use join token for each worker, one a line. Give each to one machine only.
 
     A known name keeps its evaluation point and any exclusion, and its earlier keys and tokens are revoked.
+    With a provisioner's profile, the cluster signs the tokens.
     """
-    from privmm.deploy.deployment import Deployment
+    from privmm.deploy.provisioner import create_token
 
     if names and count:
         raise click.UsageError("one name is one identity: omit NAMES to use --count")
-    deployment = Deployment.load(target.directory)
-    registered_names = deployment.register_identities(
-        "worker", names or [None] * (count or 1), requires_free_names=False
-    )
-    replaced_names = deployment.authority.select_unrevoked_names("worker", names)
-    tokens = deployment.create_tokens(registered_names, lifetime_s)
-    if replaced_names:
-        _revoke_replaced_keys(target)
+    if len(set(names)) < len(names):
+        raise InvalidInputError("NAMES repeats a name, and a name has one token at a time")
+    if not target.uses_api_for_tokens():
+        tokens = _create_registry_tokens(target, names, count or 1, lifetime_s)
+    else:
+        with target.connect() as client:
+            names = names or tuple(f"worker-{secrets.token_hex(6)}" for _ in range(count or 1))
+            tokens = [create_token(client, name, lifetime_s) for name in names]
     if as_json:
         print_json(
             [
@@ -65,19 +70,33 @@ def create_tokens(
             print_line(token.encode())
 
 
-def _revoke_replaced_keys(target: Target) -> None:
-    from privmm.deploy.fleet import send_revocations
+def _create_registry_tokens(
+    target: Target, names: tuple[str, ...], count: int, lifetime_s: float
+) -> "list[JoinToken]":
+    from privmm.deploy import fleet
+    from privmm.deploy.deployment import Deployment
 
-    timeout_s = min(target.retry_timeout_s, _REVOCATION_TIMEOUT_S)
+    deployment = Deployment.load(target.directory)
+    new_names = deployment.register_identities("worker", names or [None] * count, requires_free_names=False)
+    is_replacement = bool(deployment.authority.select_unrevoked_names("worker", names))
+    tokens = deployment.create_tokens(new_names, lifetime_s)
+    # Only the cluster knows whether a name that is new here has a key from a provisioner.
+    timeout_s = min(target.retry_timeout_s, _REVOCATION_TIMEOUT_S / (1 if is_replacement else 5))
     try:
-        with dataclasses.replace(target, retry_timeout_s=timeout_s).connect() as client:
-            send_revocations(target.load_deployment(client), client)
+        if names:
+            with dataclasses.replace(target, retry_timeout_s=timeout_s).connect() as client:
+                if is_replacement:
+                    fleet.send_revocations(target.load_deployment(client), client)
+                if target.find_deployment(client):
+                    fleet.revoke_provisioned_keys(client, names)
     except PrivmmError as error:
-        print_line(
-            "The replaced keys work until their new tokens join, or you run `privmm credential sync`: "
-            f"{error}",
-            is_diagnostic=True,
-        )
+        if is_replacement:
+            print_line(
+                "The replaced keys work until their new tokens join, or you run `privmm credential sync`: "
+                f"{error}",
+                is_diagnostic=True,
+            )
+    return tokens
 
 
 @click.command("renew")
@@ -89,7 +108,10 @@ def renew_workers(target: Target, names: tuple[str, ...], lifetime_days: float) 
     from privmm.deploy import fleet
 
     with target.connect() as client:
-        fleet.renew_workers(target.load_deployment(client), client, names, lifetime_days * _DAY_S)
+        if target.uses_api_for_tokens():
+            client.renew_workers(list(names), lifetime_days * _DAY_S)
+        else:
+            fleet.renew_workers(target.load_deployment(client), client, names, lifetime_days * _DAY_S)
     print_line(f"Renewed {', '.join(names)}.")
 
 

@@ -8,7 +8,7 @@ from typing import Any
 
 import click
 
-from privmm.cli import batch, cluster, coordinator, credential, demo, products, records, worker
+from privmm.cli import batch, cluster, controller, coordinator, credential, demo, products, records, worker
 from privmm.cli.output import escape_text
 from privmm.errors import PrivmmError
 
@@ -40,6 +40,7 @@ class _ErrorReportingGroup(click.Group):
         cluster.group,
         coordinator.group,
         worker.group,
+        controller.group,
         credential.group,
         credential.client_group,
         records.job_group,

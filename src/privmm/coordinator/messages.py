@@ -305,8 +305,9 @@ def get_shard_name(config: CoordinatorConfig | CoordinatorRecord, shard_index: i
     return f"{config.name}/{shard_index}"
 
 
-def get_holder_id(name: str, point: int) -> bytes:
-    return hashlib.sha256(f"{point}/{name}".encode()).digest()[:HOLDER_ID_BYTES]
+def get_holder_id(name: str, point: int, serial: str) -> bytes:
+    """A new key of a name may be on another machine, so it is another holder. A renewal keeps the serial."""
+    return hashlib.sha256(f"{point}/{name}/{serial}".encode()).digest()[:HOLDER_ID_BYTES]
 
 
 def split_holder_ids(sharing_set: SharingSetRecord) -> set[bytes]:

@@ -217,7 +217,7 @@ class WorkerSession(KeepaliveConnection[Any]):
             _logger.warning("connection_refused", extra={"error": str(error)})
             self.abort()
             return
-        self.holder_id = get_holder_id(self.identity.name, self.identity.point)
+        self.holder_id = get_holder_id(self.identity.name, self.identity.point, self.identity.serial)
         self.account = self._table.accounts.setdefault(self.identity.name, self.account)
         self.account.sessions.append(self)
         if len(self.account.sessions) > MAX_CONNECTIONS_PER_WORKER:

@@ -284,6 +284,7 @@ class Deployment:
         client_role: ClientRole = "analyst",
         *,
         requires_free_names: bool = False,
+        max_worker_count: int = 0,
     ) -> dict[str, Path]:
         """Write a credential and a configuration for each name. None selects the default directory."""
         paths = {
@@ -299,7 +300,12 @@ class Deployment:
         if role == "worker" and lifetime_days is None:
             lifetime_days = self.settings.worker_certificate_lifetime_days
         self.authority.issue_batch(
-            credentials, role, lifetime_days, client_role, requires_free_names=requires_free_names
+            credentials,
+            role,
+            lifetime_days,
+            client_role,
+            requires_free_names=requires_free_names,
+            max_worker_count=max_worker_count,
         )
         access_versions = self.load_access_versions()
         for path in paths.values():  # After the commit, so that no revocation waits for these fsyncs.

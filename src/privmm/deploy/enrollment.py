@@ -21,7 +21,7 @@ from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.private_files import create_private_directory, synchronize_path, write_private_file
 from privmm.protocol.access_versions import ACCESS_VERSION_HEADER, AccessVersionStore, write_access_versions
 from privmm.protocol.api import ErrorReply
-from privmm.protocol.certificates import PEM, format_expiry, generate_key, serialize_key
+from privmm.protocol.certificates import PEM, format_expiry, generate_key, serialize_key, serialize_public_key
 from privmm.protocol.enrollment_api import JOIN_PATH, RENEWAL_PATH, CertificateReply, CertificateRequest
 from privmm.protocol.identity import (
     CA_FILE_NAME,
@@ -44,34 +44,34 @@ def join_cluster(token: JoinToken, directory: Path, addresses: Sequence[Endpoint
     """Make `directory` the node directory of the token's worker. Retry until the token expires.
 
     The key is on disk before the first request, so a repeated call after a crash uses the token once.
+    An earlier credential of the same name stays until the join has succeeded.
     """
     credential_directory, coordinators = directory / CREDENTIAL_DIRECTORY, [*addresses] or token.coordinators
+    authority_path, authority_pem = credential_directory / CA_FILE_NAME, token.authority.public_bytes(PEM)
     if (credential_directory / CERTIFICATE_FILE_NAME).exists():
         worker = load_identity(credential_directory)
         if worker.serial == token.identity.serial:
             return
-        if worker.expires_at > time.time():
+        is_same_worker = worker.name == token.identity.name and authority_path.read_bytes() == authority_pem
+        if worker.expires_at > time.time() and not is_same_worker:
             raise InvalidInputError(
                 f"{directory} holds the valid credential of {worker.name}, and a machine must not hold two: "
                 "omit --join, or revoke that worker and delete the directory"
             )
-        token.check_expiry()
-        for file_name in (KEY_FILE_NAME, CERTIFICATE_FILE_NAME):
-            (credential_directory / file_name).unlink(missing_ok=True)
     token.check_expiry()
     create_private_directory(credential_directory)
-    if not (credential_directory / KEY_FILE_NAME).exists():
-        write_private_file(credential_directory / KEY_FILE_NAME, serialize_key(generate_key()))
+    if not (key_path := credential_directory / f"joining-{token.identity.serial}.pem").exists():
+        write_private_file(key_path, serialize_key(generate_key()))
     with tempfile.TemporaryDirectory(dir=credential_directory) as token_directory:
         token.write_credential(Path(token_directory))
         context = create_client_context(Path(token_directory))
-    write_private_file(credential_directory / CA_FILE_NAME, token.authority.public_bytes(PEM))
+    write_private_file(authority_path, authority_pem)
     write_access_versions(credential_directory, token.access_versions)
     certificate, last_error = None, ""
     while certificate is None:
         token.check_expiry()
         try:
-            certificate = _request_certificate(context, coordinators, JOIN_PATH, credential_directory)
+            certificate = _request_certificate(context, coordinators, JOIN_PATH, key_path)
         except ClusterUnavailableError as error:
             if str(error) != last_error:
                 _logger.warning("join_delayed", extra={"error": (last_error := str(error))})
@@ -81,7 +81,10 @@ def join_cluster(token: JoinToken, directory: Path, addresses: Sequence[Endpoint
     save_config(config_path := get_config_path(directory, "worker"), config)
     for path in (config_path, directory, directory.absolute().parent):
         synchronize_path(path)
+    write_private_file(credential_directory / KEY_FILE_NAME, key_path.read_bytes())
     write_private_file(credential_directory / CERTIFICATE_FILE_NAME, certificate.encode())
+    for path in credential_directory.glob("joining-*.pem"):
+        path.unlink()
     _logger.info("worker_joined", extra={"worker": token.identity.name})
 
 
@@ -98,7 +101,9 @@ def fetch_renewals(config: WorkerConfig, learned_endpoints: Sequence[Endpoint] =
             if remaining_s < _POLLING_PERIOD_S:
                 context = create_client_context(directory)
                 endpoints = list({*config.coordinators, *learned_endpoints})
-                if certificate := _request_certificate(context, endpoints, RENEWAL_PATH, directory):
+                if certificate := _request_certificate(
+                    context, endpoints, RENEWAL_PATH, directory / KEY_FILE_NAME
+                ):
                     write_private_file(directory / CERTIFICATE_FILE_NAME, certificate.encode())
                     _logger.info("certificate_renewed")
         except (ClusterUnavailableError, InvalidInputError, OSError) as error:
@@ -116,14 +121,14 @@ def fetch_renewals(config: WorkerConfig, learned_endpoints: Sequence[Endpoint] =
 
 
 def _request_certificate(
-    context: ssl.SSLContext, coordinators: Sequence[Endpoint], path: str, credential_directory: Path
+    context: ssl.SSLContext, coordinators: Sequence[Endpoint], path: str, key_path: Path
 ) -> str | None:
     """Ask each coordinator once. Raise InvalidInputError for a refusal, which no retry changes."""
-    key = serialization.load_pem_private_key((credential_directory / KEY_FILE_NAME).read_bytes(), None)
-    public_key = key.public_key().public_bytes(
-        serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
+    key = serialization.load_pem_private_key(key_path.read_bytes(), None)
+    body, versions = (
+        CertificateRequest(serialize_public_key(key.public_key())),
+        AccessVersionStore(key_path.parent),
     )
-    body, versions = CertificateRequest(public_key), AccessVersionStore(credential_directory)
     causes: dict[str, Exception] = {}
     for endpoint in random.sample(coordinators, len(coordinators)):
         try:

@@ -1,5 +1,6 @@
 """Operations that change both the registry and the running cluster. The registry always changes first."""
 
+import contextlib
 import math
 import os
 import time
@@ -10,8 +11,10 @@ import msgspec
 from msgspec.structs import replace
 
 from privmm.client import Client
+from privmm.client.transport import NotFoundError
 from privmm.deploy.credentials.registry import IssuedCertificate
 from privmm.deploy.deployment import Deployment
+from privmm.deploy.provisioner import revoke_key
 from privmm.errors import InvalidInputError
 from privmm.private_files import lock_file
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
@@ -51,6 +54,22 @@ def revoke_identities(deployment: Deployment, client: Client, role: str, names: 
         if unregistered:
             client.revoke_certificates(unregistered)
         serials += [item.serial for item in unregistered]
+    return serials
+
+
+def revoke_worker(deployment: Deployment, client: Client, name: str) -> list[str]:
+    """Revoke the keys of `name`, whether the registry or the API has created them. Return the serials."""
+    serials = revoke_provisioned_keys(client, [name])
+    if not serials or deployment.authority.select_unrevoked_names("worker", [name]):
+        serials += revoke_identities(deployment, client, "worker", [name])
+    return list(dict.fromkeys(serials))
+
+
+def revoke_provisioned_keys(client: Client, names: Collection[str]) -> list[str]:
+    serials = []
+    for name in names:
+        with contextlib.suppress(NotFoundError):
+            serials.append(revoke_key(client, name))
     return serials
 
 

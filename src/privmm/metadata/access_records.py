@@ -86,6 +86,7 @@ class JoinRecord(Record, frozen=True, kw_only=True):
     expires_at: float
     worker_name: str = ""
     issued_at: float = 0.0
+    point: int = 0
 
 
 class RenewalRecord(Record, frozen=True, kw_only=True):

@@ -15,6 +15,7 @@ import msgspec
 from privmm.config import Policy
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import AccessHistoryRecord, JoinRecord, PolicyRecord
+from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import ExclusionRecord
 from privmm.private_files import write_private_file
 from privmm.protocol.operations_api import Revocation
@@ -35,6 +36,7 @@ class AccessState(msgspec.Struct, frozen=True, kw_only=True):
     """The names of the ReinstatementRecords."""
     joins: dict[str, JoinRecord] = {}
     """The used tokens that have not expired, by serial."""
+    provisioned_workers: dict[str, ProvisionedWorkerRecord] = {}
     policy_record: PolicyRecord | None = None
     admitted_policy: Policy | None = None
     coordinator_names: list[str] = []

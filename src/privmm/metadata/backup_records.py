@@ -8,7 +8,7 @@ import msgspec
 
 from privmm import metadata
 from privmm.errors import InvalidInputError
-from privmm.metadata import access_records, attempts, link_records, records
+from privmm.metadata import access_records, attempts, fleet_records, link_records, records
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import Record
 from privmm.protocol.operations_api import BackupEntry
@@ -43,6 +43,7 @@ EXCLUDED_TYPES: tuple[type[Record], ...] = (
     records.RetirementRecord,
     access_records.AdmissionRecord,
     access_records.ErasureRecord,
+    fleet_records.ControllerRecord,
     link_records.LinkRatesRecord,
     # Requests in progress.
     records.UploadRecord,

@@ -3,6 +3,7 @@
 import asyncio
 import re
 from collections.abc import Callable
+from typing import Literal
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -15,16 +16,24 @@ DATA_PATH_PATTERN = re.compile(r"/v1/(matrices|uploads|jobs|wait|batches|product
 IDENTITY_KEY = web.RequestKey("identity", Identity)
 RECHECK_INTERVAL_S = 0.25
 
-RequiredRole = Role | ClientRole
-_RANKED_ROLES = ("monitor", "analyst", "operator", "coordinator")
-"""Each may do all that the earlier ones may. Any other role opens only the routes that name it."""
+RequiredRole = Role | ClientRole | Literal["analyst or provisioner"]
+_INCLUDED_ROLES = {
+    "analyst": ("monitor", "analyst or provisioner"),
+    "provisioner": ("analyst or provisioner",),
+    "operator": ("analyst", "provisioner"),
+    "coordinator": ("operator",),
+}
+"""A role opens the routes that name it, and those of the roles that it includes."""
 
 
 def has_role(identity: Identity, required_role: RequiredRole) -> bool:
-    role = identity.client_role or identity.role
-    if role in _RANKED_ROLES and required_role in _RANKED_ROLES:
-        return _RANKED_ROLES.index(role) >= _RANKED_ROLES.index(required_role)
-    return role == required_role
+    return _includes_role(identity.client_role or identity.role, required_role)
+
+
+def _includes_role(role: str, other_role: str) -> bool:
+    return role == other_role or any(
+        _includes_role(item, other_role) for item in _INCLUDED_ROLES.get(role, ())
+    )
 
 
 class AccessGuard:

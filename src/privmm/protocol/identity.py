@@ -1,8 +1,8 @@
 """Identities in X.509 certificates, and the mutual TLS 1.3 contexts that authenticate them.
 
 A certificate's subject holds the role (OU), the name (CN), the point (serialNumber), a client's role (title)
-and a token's time of issue (dnQualifier). The point is therefore a signed constant of a worker's identity,
-which no message can change.
+and a token's time of issue or a provisioner's limit (dnQualifier). The point is therefore a signed constant
+of a worker's identity, which no message can change.
 """
 
 import asyncio
@@ -29,7 +29,9 @@ from privmm.field.primes import MAX_POINT
 
 Role = Literal["coordinator", "worker", "client", "token"]
 """A token's certificate opens only the join of the worker that it names."""
-ClientRole = Literal["operator", "analyst", "monitor"]
+ClientRole = Literal["operator", "analyst", "monitor", "provisioner"]
+TOKEN_TITLE = "token"
+"""The worker issuer can sign only the role "worker". This title makes such a certificate a token."""
 
 NAME_REVOKED_ROLES = ("client", "coordinator")
 """Their revocations cover a name. That of a worker covers its keys, and the name can get a new one."""
@@ -70,6 +72,8 @@ class Identity(msgspec.Struct, frozen=True):
     """For NAME_REVOKED_ROLES, the result of `derive_name_serial`. Empty for other roles."""
     issued_at: float = 0.0
     """Orders the tokens of one worker. It is 0 for other roles, and in tokens of version 0.3.3."""
+    max_worker_count: float = math.inf
+    """A provisioner's limit."""
 
     @property
     def serials(self) -> tuple[str, ...]:
@@ -82,13 +86,10 @@ class Identity(msgspec.Struct, frozen=True):
 
 
 def create_subject(
-    role: str, name: str, point: int, client_role: ClientRole | None = None, issued_at: float = 0.0
+    role: str, name: str, point: int, title: str | None = None, qualifier: float = 0
 ) -> x509.Name:
-    values = zip(
-        _ATTRIBUTE_NAMES,
-        (role, name, str(point), client_role, repr(issued_at) if issued_at else None),
-        strict=True,
-    )
+    texts = role, name, str(point), title, repr(qualifier) if qualifier else None
+    values = zip(_ATTRIBUTE_NAMES, texts, strict=True)
     return x509.Name([x509.NameAttribute(oid, value) for oid, value in values if value is not None])
 
 
@@ -107,11 +108,11 @@ def _parse_identity(certificate: Mapping[str, Any]) -> Identity:
     if len(subject) < len(attributes):  # The issuer's name constraint covers only the first of them.
         raise PrivmmError("the certificate has no valid identity: its subject repeats an attribute")
     serial_number = int(certificate["serialNumber"], 16)
-    role, name, point_text, title, issue_text = (subject.get(key, "") for key in _ATTRIBUTE_NAMES.values())
+    role, name, point_text, title, qualifier = (subject.get(key, "") for key in _ATTRIBUTE_NAMES.values())
     valid_points = range(1, MAX_POINT + 1) if role in ("worker", "token") else range(1)
     if (
         role not in get_args(Role)
-        or title not in ("", *get_args(ClientRole))
+        or title not in ("", *((TOKEN_TITLE,) if role == "worker" else get_args(ClientRole)))
         or not name
         or not point_text.isdecimal()
         or int(point_text) not in valid_points
@@ -122,13 +123,13 @@ def _parse_identity(certificate: Mapping[str, Any]) -> Identity:
     issuer = dict(attribute for group in certificate["issuer"] for attribute in group)
     if role != "worker" and issuer.get("commonName", "").startswith(ISSUER_LABEL):
         raise PrivmmError(f"the certificate has no valid identity: the worker issuer signed role={role!r}")
+    role = "token" if title == TOKEN_TITLE else role
     client_role = cast(ClientRole, title or "operator") if role == "client" else None
     # A TlsTransport gives the number, and the ssl module a text.
     expires_at = certificate.get("expires_at") or ssl.cert_time_to_seconds(certificate["notAfter"])
     name_serial = (
         derive_name_serial(issuer.get("commonName", ""), role, name) if role in NAME_REVOKED_ROLES else ""
     )
-    issued_at = float(issue_text or 0) if role == "token" else 0.0
     return Identity(
         cast(Role, role),
         name,
@@ -137,7 +138,8 @@ def _parse_identity(certificate: Mapping[str, Any]) -> Identity:
         expires_at,
         client_role,
         name_serial,
-        issued_at,
+        issued_at=float(qualifier or 0) if role == "token" else 0.0,
+        max_worker_count=int(qualifier or 0) if client_role == "provisioner" else math.inf,
     )
 
 

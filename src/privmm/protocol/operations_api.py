@@ -213,6 +213,8 @@ class ClusterStatus(Reply, frozen=True, kw_only=True):
     """Of the unresolved batches."""
     usable_worker_count: int = 0
     """Workers that share a point count as one."""
+    launchable_worker_count: int = 0
+    """How many workers the running fleet controllers launch once a job is queued."""
     phase_counts: dict[JobPhase, int] = msgspec.field(default_factory=dict)
     workload: Workload = Workload()
     batches: list[BatchRow] = msgspec.field(default_factory=list)

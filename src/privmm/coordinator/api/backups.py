@@ -10,7 +10,7 @@ from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.history import merge_history
 from privmm.coordinator.control.access.policy import combine_policies, store_policy_record
-from privmm.coordinator.control.access.revocations import store_exclusions
+from privmm.coordinator.control.access.revocations import add_provisioned_worker, store_exclusions
 from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import (
@@ -28,6 +28,7 @@ from privmm.metadata.backup_records import (
     get_backup_types,
     is_restoring,
 )
+from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import ExclusionRecord, JobRecord, RevocationRecord, WorkerRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.operations_api import HOLD_LIFETIME_S, BackupEntry, RestoreEntries, RestoreRequest
@@ -148,6 +149,8 @@ async def restore_records(call: Call, backup_id: str, body: RestoreEntries) -> N
                 _merge_policy(transaction, record, call.actor)
             elif isinstance(record, AccessHistoryRecord):  # Another cluster's horizon would hide losses.
                 merge_history(transaction, AccessHistoryRecord(numbers=record.numbers))
+            elif isinstance(record, ProvisionedWorkerRecord):
+                add_provisioned_worker(transaction, (name, record))
             elif isinstance(record, WorkerRecord):
                 if transaction.get(WorkerRecord, name) is None:  # The backup's may be of another authority.
                     transaction.put(name, record)

@@ -14,14 +14,16 @@ from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import RevocationRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import ConflictError, Transaction
-from privmm.protocol.enrollment_api import MAX_RENEWAL_S
+from privmm.protocol.authorization import IDENTITY_KEY
+from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
 from privmm.protocol.operations_api import RenewalRequest, Revocation, RevocationRequest
 from privmm.protocol.revocation_checks import find_revocation_conflict
 
-_RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS - 2
+_RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS // 2 - 2
 
 routes = RouteTable()
 
@@ -85,13 +87,23 @@ async def revoke_certificate(call: Call, serial: str) -> None:
     await revoke_certificates(call, RevocationRequest([revocation]))
 
 
-@routes.add("POST", "/v1/renewals")
+@routes.add("POST", "/v1/renewals", role="provisioner")
 async def renew_workers(call: Call, body: RenewalRequest) -> None:
     """Let workers fetch a certificate that lasts until lifetime_s from now."""
     expires_at, names = float(int(time.time() + body.lifetime_s)), list(dict.fromkeys(body.names))
+    is_provisioner = call.request[IDENTITY_KEY].client_role == "provisioner"
+    if is_provisioner and body.lifetime_s > WORKER_LIFETIME_S:
+        raise InvalidInputError("a provisioner renews a worker for at most 1 day at a time")
 
     def build(batch: list[str], transaction: Transaction) -> None:
         for name in batch:
+            record = transaction.get(ProvisionedWorkerRecord, name)
+            if record and not (record.has_joined and record.has_live_key(call.api.catalog, time.time())):
+                record = None
+            if is_provisioner and (record is None or record.provisioner != call.actor):
+                raise ConflictError(f"{name!r} has no valid certificate from a token of {call.actor}")
+            if record and record.certified_until < expires_at:
+                transaction.put(name, record.update(certified_until=expires_at))
             old = transaction.get(RenewalRecord, name) or RenewalRecord(expires_at=0)
             if old.expires_at < expires_at:
                 transaction.put(

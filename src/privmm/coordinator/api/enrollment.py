@@ -1,20 +1,21 @@
 """Certifies the keys of workers. These routes are no part of the client API.
 
-The name, point and serial always come from the caller's own certificate, so no request creates an identity,
+The name and serial always come from the caller's own certificate, so no request creates an identity,
 and a revocation of that serial covers every certificate that is signed here.
 """
 
 import time
 
-import msgspec
+from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec.structs import replace
 
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.history import commit_join
-from privmm.coordinator.control.access.revocations import add_revocations
+from privmm.coordinator.control.access.worker_keys import revoke_keys
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_records import (
     LOST_ACCESS_MESSAGE,
@@ -23,29 +24,28 @@ from privmm.metadata.access_records import (
     RevokedIdentityRecord,
     has_lost_access_changes,
 )
+from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import ExclusionRecord, RevocationRecord, WorkerRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.certificates import PEM, Signer
 from privmm.protocol.enrollment_api import (
     JOIN_PATH,
-    MAX_RENEWAL_S,
     RENEWAL_PATH,
     WORKER_LIFETIME_S,
     CertificateReply,
     CertificateRequest,
 )
 from privmm.protocol.identity import ISSUER_FILE_NAME, ISSUER_KEY_FILE_NAME, Identity, create_subject
-from privmm.protocol.operations_api import Revocation
 
 routes = RouteTable()
 
 
-class _Signing:
+class WorkerSigner:
     """Checks the key and the issuer first, so that a request which cannot succeed uses up no token."""
 
     def __init__(self, call: Call, body: CertificateRequest) -> None:
-        self._identity, config = call.request[IDENTITY_KEY], call.api.context.config
+        config = call.api.context.config
         try:
             key = serialization.load_der_public_key(body.public_key)
         except (ValueError, UnsupportedAlgorithm):
@@ -58,55 +58,59 @@ class _Signing:
                 f"{config.name} has no worker issuer: renew its credential with `privmm credential renew`, "
                 "and copy the credential directory to it"
             )
-        self._issuer = Signer.load(directory / ISSUER_FILE_NAME, directory / ISSUER_KEY_FILE_NAME)
+        self.issuer = Signer.load(directory / ISSUER_FILE_NAME, directory / ISSUER_KEY_FILE_NAME)
 
-    def create_reply(self, expires_at: float) -> CertificateReply:
-        subject = create_subject("worker", self._identity.name, self._identity.point)
-        certificate = self._issuer.sign_certificate(
-            subject, self._key, expires_at, serial=self._identity.serial
-        )
-        return CertificateReply(certificate.public_bytes(PEM).decode())
+    def sign_certificate(self, subject: x509.Name, expires_at: float, serial: str) -> str:
+        certificate = self.issuer.sign_certificate(subject, self._key, expires_at, serial=serial)
+        return certificate.public_bytes(PEM).decode()
 
 
-def _replace_earlier_keys(transaction: Transaction, token: Identity) -> None:
-    """Revoke the other keys of the token's worker, or refuse the token if something later replaces it.
-
-    Every join and revocation writes the access history, so a concurrent one makes `transaction` conflict.
-    """
+def _check_token_is_current(transaction: Transaction, token: Identity) -> None:
+    """Every join and revocation writes the access history, so a concurrent one is a conflict."""
     catalog, name = transaction.catalog, token.name
-    joins = {serial: item for serial, item in catalog.get_all(JoinRecord).items() if item.worker_name == name}
-    revocations = (record.revocation for record in catalog.get_all(RevokedIdentityRecord).values())
-    if any(item.issued_at > token.issued_at for item in joins.values()) or any(
-        item.name == name and item.tokens_before > token.issued_at > 0 for item in revocations
+    issue_times = [
+        item.issued_at for item in catalog.get_all(JoinRecord).values() if item.worker_name == name
+    ]
+    if token.issued_at:
+        revocations = (record.revocation for record in catalog.get_all(RevokedIdentityRecord).values())
+        issue_times += [item.tokens_before for item in revocations if item.name == name]
+    serials = [token.serial]
+    if provisioned := transaction.get(ProvisionedWorkerRecord, name):
+        issue_times.append(provisioned.issued_at)
+        serials += [provisioned.provisioner_serial] * (provisioned.serial == token.serial)
+    if (
+        max(issue_times, default=0) > token.issued_at
+        or any(catalog.get(RevocationRecord, serial) for serial in serials)
+        or token.expires_at <= time.time()  # Its provisioner may have given its quota to another name.
     ):
         raise ConflictError(
-            f"the join token of {name} is revoked, or replaced by a later one: "
+            f"the join token of {name} is revoked, expired, or replaced by a later one: "
             f"create another with `privmm worker token {name}`"
         )
-    expiry_times: dict[str, float | None] = dict.fromkeys(joins, time.time())
-    if worker := transaction.get(WorkerRecord, name):
-        expiry_times.setdefault(worker.serial, worker.certificate_expires_at)
+
+
+def _replace_earlier_keys(transaction: Transaction, token: Identity) -> int:
+    """Make the token's key the only one of its worker. Return that worker's point."""
+    name, point, now = token.name, token.point, time.time()
+    expires_at = now + WORKER_LIFETIME_S
+    revoke_keys(transaction, name, name, kept_serial=token.serial)
+    if record := transaction.get(ProvisionedWorkerRecord, name):
+        point = record.point  # The registry may have allocated another, since it does not know this name.
+        if record.serial != token.serial:
+            record = replace(record, serial=token.serial, issued_at=token.issued_at, provisioner="")
+        transaction.put(name, record.update(has_joined=True, certified_until=expires_at))
     if transaction.get(ExclusionRecord, name):  # No scheduler reports the serial of an excluded worker.
-        now = time.time()
-        record = WorkerRecord(
-            point=token.point,
-            seen_at=now,
-            serial=token.serial,
-            certificate_expires_at=now + WORKER_LIFETIME_S,
+        worker = WorkerRecord(
+            point=point, seen_at=now, serial=token.serial, certificate_expires_at=expires_at
         )
-        transaction.put(name, record)
-    earlier_keys = [
-        Revocation(serial, "worker", name, expires_at and max(expires_at, time.time()) + MAX_RENEWAL_S)
-        for serial, expires_at in expiry_times.items()
-        if serial and not catalog.get(RevocationRecord, serial)
-    ]
-    add_revocations(earlier_keys, name, transaction)
+        transaction.put(name, worker)
+    return point
 
 
 @routes.add("POST", JOIN_PATH, role="token")
 async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
     """Exchange a token for a worker's certificate. Only the first key succeeds, and it may retry."""
-    token, signing = call.request[IDENTITY_KEY], _Signing(call, body)
+    token, signer = call.request[IDENTITY_KEY], WorkerSigner(call, body)
 
     def build(transaction: Transaction) -> JoinRecord:
         record = transaction.get(JoinRecord, token.serial)
@@ -115,13 +119,14 @@ async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
         if record is None and (worker is None or worker.serial != token.serial):
             if has_lost_access_changes(transaction.catalog):
                 raise ClusterUnavailableError(LOST_ACCESS_MESSAGE)
-            _replace_earlier_keys(transaction, token)
+            _check_token_is_current(transaction, token)
             record = JoinRecord(
                 public_key=body.public_key,
                 joined_at=time.time(),
                 expires_at=token.expires_at,
                 worker_name=token.name,
                 issued_at=token.issued_at,
+                point=_replace_earlier_keys(transaction, token),
             )
             transaction.put(token.serial, record)
             append_audit_record(transaction, "join", token.name, token.name, f"from {call.request.remote}")
@@ -134,7 +139,10 @@ async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
 
     join = await commit_join(call.api.catalog, build)
     await call.api.access_state.save_state()  # The token stays used after the loss of the metadata store.
-    return signing.create_reply(join.joined_at + WORKER_LIFETIME_S)
+    subject = create_subject("worker", token.name, join.point or token.point)
+    return CertificateReply(
+        signer.sign_certificate(subject, join.joined_at + WORKER_LIFETIME_S, token.serial)
+    )
 
 
 @routes.add("POST", RENEWAL_PATH, role="worker")
@@ -147,7 +155,10 @@ async def fetch_renewal(call: Call, body: CertificateRequest) -> CertificateRepl
         if record is None or record.expires_at <= worker.expires_at:
             return CertificateReply(None)
         if record.certified_until != record.expires_at:
-            transaction.put(worker.name, msgspec.structs.replace(record, certified_until=record.expires_at))
-        return _Signing(call, body).create_reply(record.expires_at)
+            transaction.put(worker.name, replace(record, certified_until=record.expires_at))
+        subject = create_subject("worker", worker.name, worker.point)
+        return CertificateReply(
+            WorkerSigner(call, body).sign_certificate(subject, record.expires_at, worker.serial)
+        )
 
     return await run_transaction(call.api.catalog, build)

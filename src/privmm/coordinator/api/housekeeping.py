@@ -19,6 +19,7 @@ from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.backup_records import HoldRecord
 from privmm.metadata.batch_records import BatchPartRecord
 from privmm.metadata.catalog import Catalog, RecordKey
+from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import (
     AuditRecord,
     CoordinatorRecord,
@@ -194,6 +195,9 @@ def _find_lapsed_records(catalog: Catalog, cutoff: float) -> Iterator[RecordKey]
     for name, join in catalog.get_all(JoinRecord).items():
         if join.expires_at < cutoff:
             yield JoinRecord, name
+    for name, worker in catalog.get_all(ProvisionedWorkerRecord).items():
+        if worker.lapses_at < cutoff:
+            yield ProvisionedWorkerRecord, name
     for name, hold in catalog.get_all(HoldRecord).items():
         if hold.expires_at < cutoff:
             yield HoldRecord, name

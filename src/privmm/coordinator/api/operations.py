@@ -21,6 +21,7 @@ from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import get_exclusion_id
 from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import (
     AuditRecord,
     CoordinatorRecord,
@@ -92,7 +93,7 @@ def _describe_events(names_by_serial: Mapping[str, str], records: Sequence[Recor
     ]
 
 
-@routes.add("GET", "/v1/coordinators", role="analyst")
+@routes.add("GET", "/v1/coordinators", role="analyst or provisioner")
 async def list_coordinators(call: Call) -> list[CoordinatorRecord]:
     """List the live coordinators."""
     await call.api.catalog.synchronize()
@@ -130,7 +131,9 @@ async def exclude_worker(call: Call, name: str, body: ExcludeRequest) -> None:
 @routes.add("POST", "/v1/workers/{name}/reinstate")
 async def reinstate_worker(call: Call, name: str, body: ReinstateRequest) -> None:
     """End a worker's exclusion, if it has one."""
-    if (await _require_worker(call.api, name)).is_revoked:
+    # A fleet controller revokes an excluded worker's key, and gives it no new one until this call.
+    is_provisioned = call.api.catalog.get(ProvisionedWorkerRecord, name) is not None
+    if (await _require_worker(call.api, name)).is_revoked and not is_provisioned:
         raise ConflictError(
             f"the certificate of worker {name!r} is revoked, which a reinstatement does not undo: "
             "first let it join with a new token from `privmm worker token`"

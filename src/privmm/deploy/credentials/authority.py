@@ -35,16 +35,16 @@ from privmm.protocol.identity import (
     create_subject,
     load_certificate,
 )
+from privmm.protocol.provisioning_api import NAME_PATTERN
 
 _CA_KEY_FILE_NAME = "ca-key.pem"
 _REGISTRY_FILE_NAME = "registry.sqlite"
-_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 _SERVER_ROLES = ("coordinator", "etcd")
 _ROLES = (*_SERVER_ROLES, "worker", "client")
 
 
 def validate_name(name: str) -> None:
-    if not _NAME_PATTERN.fullmatch(name):
+    if not re.fullmatch(NAME_PATTERN, name):
         raise InvalidInputError(
             f"name={name!r} is invalid: use 1 to 63 ASCII letters, digits, '.', '_' or '-', "
             "starting with a letter or digit"
@@ -144,6 +144,7 @@ class CertificateAuthority:
         client_role: ClientRole = "operator",
         *,
         requires_free_names: bool = False,
+        max_worker_count: int = 0,
     ) -> list[IssuedCertificate]:
         """Write a credential for each name. Only the registry is fsynced: the caller fsyncs the files.
 
@@ -156,7 +157,7 @@ class CertificateAuthority:
                     if requires_free_names:
                         _check_name_is_free(registry, role, name)
                     record, files = self._create_credential(
-                        registry, role, name, (), 0, lifetime_days, client_role
+                        registry, role, name, (), 0, lifetime_days, client_role, max_worker_count
                     )
                     issued.append(record)
                     staged_paths.append(directory / f".{CERTIFICATE_FILE_NAME}.{record.serial}")
@@ -183,7 +184,7 @@ class CertificateAuthority:
                 key, point = generate_key(), registry.register_identity("worker", name, 0)
                 issued_at = registry.revoke_identity("worker", name)
                 certificate = self._signer.sign_certificate(
-                    create_subject("token", name, point, issued_at=issued_at),
+                    create_subject("token", name, point, qualifier=issued_at),
                     key.public_key(),
                     time.time() + lifetime_s,
                 )
@@ -233,7 +234,7 @@ class CertificateAuthority:
             ]
             serial = record.serial if keeps_serial or record.role not in NAME_REVOKED_ROLES else None
             issued, certificate = self._sign_certificate(
-                registry, record, hosts, old.public_key(), lifetime_days, serial
+                registry, record, old.subject, hosts, old.public_key(), lifetime_days, serial
             )
         if record.role == "coordinator":
             self.copy_worker_issuer(credential_directory)
@@ -284,6 +285,7 @@ class CertificateAuthority:
         point: int,
         lifetime_days: float | None,
         client_role: ClientRole,
+        max_worker_count: int = 0,
     ) -> tuple[IssuedCertificate, dict[str, bytes]]:
         if role not in _ROLES:
             raise InvalidInputError(f"role={role!r} is invalid: use one of {', '.join(_ROLES)}")
@@ -294,8 +296,9 @@ class CertificateAuthority:
         identity = IssuedCertificate(
             role, name, point, "", 0, False, client_role if role == "client" else None
         )
+        subject = create_subject(role, name, point, identity.client_role, max_worker_count)
         issued, certificate = self._sign_certificate(
-            registry, identity, hosts, key.public_key(), lifetime_days, None
+            registry, identity, subject, hosts, key.public_key(), lifetime_days, None
         )
         return issued, {
             CA_FILE_NAME: self.certificate.public_bytes(PEM),
@@ -307,6 +310,7 @@ class CertificateAuthority:
         self,
         registry: Registry,
         identity: IssuedCertificate,
+        subject: x509.Name,
         hosts: Sequence[str],
         public_key: CertificatePublicKeyTypes,
         lifetime_days: float | None,
@@ -315,7 +319,7 @@ class CertificateAuthority:
         """Of `identity`, the role, name, point and client role are used."""
         role, name, point, client_role = identity.role, identity.name, identity.point, identity.client_role
         certificate = self._signer.sign_certificate(
-            create_subject(role, name, point, client_role),
+            subject,
             public_key,
             time.time() + get_lifetime_s(role, lifetime_days),
             serial=serial,

@@ -1,7 +1,7 @@
 """Join tokens.
 
-A token is a short-lived credential that the root authority signed for one worker's name and point. It holds
-that authority's certificate, so the worker trusts no other cluster, and it opens only the join route.
+A token is a short-lived credential for one worker's name and point, which the root authority or the worker
+issuer signed. It holds the root's certificate, so the worker trusts no other cluster. It opens only the join.
 """
 
 import base64
@@ -39,6 +39,7 @@ class _Payload(msgspec.Struct, frozen=True, array_like=True):
     memory_bytes: Positive | None
     disk_bytes: NonNegative | None
     access_versions: list[str] = []
+    issuer: bytes | None = None
 
 
 class JoinToken(msgspec.Struct, frozen=True):
@@ -49,7 +50,9 @@ class JoinToken(msgspec.Struct, frozen=True):
     memory_bytes: int | None = None
     disk_bytes: int | None = None
     access_versions: list[str] = []
-    """Those that the cluster directory has seen. A cluster that lacks one refuses the join."""
+    """Those that its creator has seen. A cluster that lacks one refuses the join."""
+    issuer: x509.Certificate | None = None
+    """Set if it is not `authority`."""
 
     @property
     def identity(self) -> Identity:
@@ -64,6 +67,7 @@ class JoinToken(msgspec.Struct, frozen=True):
             self.memory_bytes,
             self.disk_bytes,
             self.access_versions,
+            self.issuer.public_bytes(_DER) if self.issuer else None,
         )
         return PREFIX + base64.urlsafe_b64encode(msgspec.msgpack.encode(payload)).decode().rstrip("=")
 
@@ -100,9 +104,10 @@ def decode_token(text: str) -> JoinToken:
             payload.memory_bytes,
             payload.disk_bytes,
             payload.access_versions,
+            x509.load_der_x509_certificate(payload.issuer) if payload.issuer else None,
         )
         if (
-            is_signed_by(token.certificate, token.authority)
+            is_signed_by(token.certificate, token.issuer or token.authority)
             and is_signed_by(token.authority, token.authority)
             and token.identity.role == "token"
             and token.key.public_key() == token.certificate.public_key()

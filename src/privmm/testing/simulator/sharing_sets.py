@@ -69,7 +69,7 @@ class PrivacyChecker:
         record, name = self._store.records[get_set_id(sharing_id)], recipient.name
         if (record.id, name) not in self.points:  # A holder is never removed.
             holder_ids = split_holder_ids(record)
-            if get_holder_id(name, recipient.point) not in holder_ids:
+            if get_holder_id(name, recipient.point, recipient.serial) not in holder_ids:
                 raise PrivacyViolationError(f"worker {name} is not a recorded holder of {sharing_id}")
             if len(holder_ids) > record.holder_limit:
                 raise PrivacyViolationError(f"{sharing_id} exceeds its holder limit of {record.holder_limit}")

@@ -57,7 +57,7 @@ class SimulatedWorker:
     def __init__(self, cluster: "SimulatedCluster", key: str, profile: SimulatedProfile) -> None:
         self._cluster, self._clock, self.key = cluster, cluster.clock, key
         self.identity = Identity("worker", key, int(key) + 1, key)
-        self.holder_id = get_holder_id(key, self.identity.point)
+        self.holder_id = get_holder_id(key, self.identity.point, self.identity.serial)
         self.profile, self.is_connected = profile, True
         self.network = SimulatedNetwork(cluster, self)
         self.cache = ShareCache(

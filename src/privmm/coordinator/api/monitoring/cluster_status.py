@@ -36,6 +36,7 @@ from privmm.metadata.access_records import (
 )
 from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.fleet_records import count_launchable_workers
 from privmm.metadata.records import (
     CoordinatorRecord,
     ExclusionRecord,
@@ -156,6 +157,7 @@ def describe_cluster(
         replication=get_replication_status(api.context),
         worker_counts={state: worker_counts[state] for state in get_args(WorkerState)},
         usable_worker_count=len({worker.point for worker in workers if worker.is_usable}),
+        launchable_worker_count=count_launchable_workers(api.catalog),
         job_counts={state: job_counts[state] for state in get_args(JobState)},
         phase_counts={
             "computing": computing_count,
@@ -185,7 +187,8 @@ def find_outage(status: ClusterStatus, api: ApiState) -> str | None:
     if count < (copy_count := api.context.chunks.copy_count):
         return f"{count} coordinators can store chunks, and each upload and product needs {copy_count}"
     active_count, required_count = status.worker_counts["active"], 2 * status.collusion_threshold + 1
-    if status.usable_worker_count >= required_count:
+    idle_count = 0 if api.jobs.unfinished_count else status.launchable_worker_count
+    if max(status.usable_worker_count, idle_count) >= required_count:
         return None
     if active_count < required_count:
         return f"{active_count} workers are active, and a private job needs {required_count}"

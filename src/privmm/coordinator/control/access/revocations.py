@@ -43,6 +43,7 @@ from privmm.metadata.access_state import (
 )
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.access import save_revocation_list
+from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import (
     CoordinatorRecord,
     ExclusionRecord,
@@ -180,6 +181,7 @@ async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> N
     await store_revocations(catalog, revocations, config.name)
     await store_exclusions(catalog, state.exclusions, state.reinstatements, config.name)
     await _add_in_batches(catalog, _add_join, list(state.joins.items()))
+    await _add_in_batches(catalog, add_provisioned_worker, list(state.provisioned_workers.items()))
 
     def build(transaction: Transaction) -> None:
         stored, saved = transaction.get(PolicyRecord, POLICY_NAME), state.policy_record
@@ -210,6 +212,14 @@ def _add_join(transaction: Transaction, item: tuple[str, JoinRecord]) -> None:
         transaction.put(serial, record)
 
 
+def add_provisioned_worker(transaction: Transaction, item: tuple[str, ProvisionedWorkerRecord]) -> None:
+    """Store a record from a file or a backup, unless the store has a later one."""
+    name, record = item
+    stored = transaction.get(ProvisionedWorkerRecord, name)
+    if record.lapses_at > time.time() and (stored is None or stored.changed_at < record.changed_at):
+        transaction.put(name, record)
+
+
 async def store_exclusions(
     catalog: Catalog,
     exclusions: Sequence[ExclusionRecord],
@@ -231,6 +241,7 @@ def get_access_state(catalog: Catalog) -> AccessState:
         exclusions=list(catalog.get_all(ExclusionRecord).values()),
         reinstatements=list(catalog.get_all(ReinstatementRecord)),
         joins=dict(catalog.get_all(JoinRecord)),
+        provisioned_workers=dict(catalog.get_all(ProvisionedWorkerRecord)),
         policy_record=catalog.get(PolicyRecord, POLICY_NAME),
         history=get_access_history(catalog),
     )
@@ -241,11 +252,13 @@ def _keep_missing_entries(state: AccessState, previous: AccessState) -> AccessSt
     now, reinstatements = time.time(), dict.fromkeys(previous.reinstatements + state.reinstatements)
     revocations = [item for item in previous.revocations if not item.has_lapsed(now)] + state.revocations
     exclusions = [item for item in previous.exclusions if get_exclusion_id(item) not in reinstatements]
+    provisioned = previous.provisioned_workers | state.provisioned_workers
     return AccessState(
         revocations=list({item.serial: item for item in revocations}.values()),
         exclusions=list({item.worker_name: item for item in exclusions + state.exclusions}.values()),
         reinstatements=list(reinstatements),
         joins={key: join for key, join in (previous.joins | state.joins).items() if join.expires_at > now},
+        provisioned_workers={name: item for name, item in provisioned.items() if item.lapses_at > now},
         policy_record=state.policy_record or previous.policy_record,
         history=state.history.merge(previous.history),
     )
@@ -310,6 +323,7 @@ class AccessStateWriter:
         if record_type in (
             *SAVED_TYPES,
             JoinRecord,
+            ProvisionedWorkerRecord,
             AccessHistoryRecord,
             SeenCoordinatorRecord,
             ErasureRecord,

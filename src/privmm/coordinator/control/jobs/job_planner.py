@@ -69,7 +69,7 @@ class JobPlanner:
         workers = [worker for worker in report.workers if worker.is_usable]
         self._report, self._holder_ids = (
             report,
-            {get_holder_id(worker.name, worker.point) for worker in workers},
+            {get_holder_id(worker.name, worker.point, worker.serial) for worker in workers},
         )
         workers = sorted(workers if report.is_settled else (), key=lambda worker: worker.memory_bytes)
         self._usable_sizes = list({worker.point: worker.memory_bytes for worker in workers}.values())

@@ -1,0 +1,180 @@
+"""The routes of the provisioner role: join tokens, the revocation of workers' keys, and the fleet's state.
+
+Every change of a token, key or exclusion writes the access history, so concurrent transactions conflict, and
+a count over the mirror is exact.
+"""
+
+import hashlib
+import time
+
+from privmm.coordinator.api.credentials import renew_workers
+from privmm.coordinator.api.enrollment import WorkerSigner
+from privmm.coordinator.api.monitoring.cluster_status import describe_workers, read_cluster_status
+from privmm.coordinator.api.operations import RECONNECTION_PERIOD_S
+from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
+from privmm.coordinator.control.access.exclusions import append_audit_record
+from privmm.coordinator.control.access.history import commit_access_change
+from privmm.coordinator.control.access.worker_keys import choose_point, list_counted_names, revoke_keys
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.access_records import LOST_ACCESS_MESSAGE, has_lost_access_changes
+from privmm.metadata.fleet_records import ControllerRecord, ProvisionedWorkerRecord
+from privmm.metadata.records import CoordinatorRecord, ExclusionRecord
+from privmm.metadata.transactions import ConflictError, Transaction
+from privmm.protocol.authorization import IDENTITY_KEY
+from privmm.protocol.certificates import PEM
+from privmm.protocol.enrollment_api import WORKER_LIFETIME_S
+from privmm.protocol.identity import TOKEN_TITLE, create_subject
+from privmm.protocol.operations_api import RenewalRequest
+from privmm.protocol.provisioning_api import (
+    CONTROLLER_PATH,
+    KEY_REVOCATIONS_PATH,
+    TOKENS_PATH,
+    ControllerReport,
+    FleetView,
+    KeyRevocationRequest,
+    ManagedWorker,
+    TokenReply,
+    TokenRequest,
+)
+
+_CONTROLLER_LEASE_S = 60.0
+
+routes = RouteTable()
+
+
+def _check_controller(call: Call, transaction: Transaction, controller_id: str) -> None:
+    record = transaction.get(ControllerRecord, call.actor) if controller_id else None
+    if record and record.controller_id != controller_id:
+        raise ConflictError(f"a later `privmm fleet run` with the credential of {call.actor} has taken over")
+
+
+@routes.add("POST", TOKENS_PATH, role="provisioner")
+async def create_token(call: Call, body: TokenRequest) -> TokenReply:
+    """Certify a single-use join token. A known name keeps its point and exclusion, and loses its keys."""
+    caller, signer, catalog = call.request[IDENTITY_KEY], WorkerSigner(call, body), call.api.catalog
+    # A retry finds its own record by this serial.
+    serial = f"{int.from_bytes(hashlib.sha256(body.name.encode() + body.public_key).digest()[:19]):x}"
+
+    def build(transaction: Transaction) -> ProvisionedWorkerRecord:
+        old, now = transaction.get(ProvisionedWorkerRecord, body.name), time.time()
+        if old and old.serial == serial:
+            return old
+        if has_lost_access_changes(catalog):
+            raise ClusterUnavailableError(LOST_ACCESS_MESSAGE)
+        call.compare_admission(transaction)
+        _check_controller(call, transaction, body.controller_id)
+        if len(list_counted_names(catalog, caller.name) | {body.name}) > caller.max_worker_count:
+            raise ConflictError(
+                f"{caller.name} has reached its limit of {caller.max_worker_count} workers (--max-workers): "
+                "reuse one of its names, or have an operator run `privmm credential revoke worker NAME`"
+            )
+        changed_at = old.update().changed_at if old else now
+        record = ProvisionedWorkerRecord(
+            point=choose_point(catalog, body.name),
+            serial=serial,
+            issued_at=changed_at,
+            token_expires_at=now + body.lifetime_s,
+            changed_at=changed_at,
+            provisioner=caller.name,
+            provisioner_serial=caller.name_serial,
+            is_managed=bool(body.controller_id),
+            certified_until=old.certified_until if old else 0.0,
+        )
+        revoke_keys(transaction, body.name, caller.name)
+        transaction.put(body.name, record)
+        append_audit_record(transaction, "create_token", body.name, caller.name)
+        return record
+
+    record = await commit_access_change(catalog, build, call.get_attempt())
+    await call.api.access_state.save_state()
+    subject = create_subject("worker", body.name, record.point, TOKEN_TITLE, record.issued_at)
+    return TokenReply(
+        signer.sign_certificate(subject, record.token_expires_at, serial),
+        signer.issuer.certificate.public_bytes(PEM).decode(),
+        [item.endpoint for item in catalog.get_all(CoordinatorRecord).values()],
+    )
+
+
+@routes.add("POST", KEY_REVOCATIONS_PATH, role="provisioner")
+async def revoke_worker_key(call: Call, body: KeyRevocationRequest) -> str:
+    """Revoke the key or token of a name that a provisioner has admitted, and return its serial."""
+    is_operator = call.request[IDENTITY_KEY].client_role != "provisioner"
+
+    def build(transaction: Transaction) -> str:
+        _check_controller(call, transaction, body.controller_id)
+        record = transaction.get(ProvisionedWorkerRecord, body.name)
+        if record is None or not (is_operator or record.provisioner == call.actor):
+            raise NotFoundError(f"{body.name!r} has no token from {call.actor}")
+        revoke_keys(transaction, body.name, call.actor)
+        if is_operator and record.certified_until:
+            transaction.put(body.name, record.update(certified_until=0.0))
+        return record.serial
+
+    serial = await commit_access_change(call.api.catalog, build, call.get_attempt())
+    await call.api.access_state.save_state()
+    return serial
+
+
+async def _renew_lease(call: Call, body: ControllerReport) -> None:
+    def build(transaction: Transaction) -> None:
+        if not body.is_first:
+            _check_controller(call, transaction, body.controller_id)
+        record = ControllerRecord(
+            controller_id=body.controller_id,
+            max_worker_count=body.max_worker_count,
+            expires_at=time.time() + _CONTROLLER_LEASE_S,
+        )
+        if not _has_fresh_lease(transaction.get(ControllerRecord, call.actor), body):
+            transaction.put(call.actor, record)
+
+    if not _has_fresh_lease(call.api.catalog.get(ControllerRecord, call.actor), body):
+        await call.commit(build)
+
+
+def _has_fresh_lease(record: ControllerRecord | None, body: ControllerReport) -> bool:
+    min_expires_at = time.time() + 2 / 3 * _CONTROLLER_LEASE_S
+    return (
+        record is not None
+        and record.controller_id == body.controller_id
+        and record.expires_at > min_expires_at
+    )
+
+
+@routes.add("POST", CONTROLLER_PATH, role="provisioner")
+async def report_controller(call: Call, body: ControllerReport) -> FleetView:
+    """Renew a fleet controller's lease and its workers' certificates, and describe the demand for workers."""
+    await _renew_lease(call, body)
+    started_at, catalog = time.monotonic(), call.api.catalog
+    status, reports = await read_cluster_status(call.api)
+    now, records = time.time(), dict(catalog.get_all(ProvisionedWorkerRecord))
+    managed = {
+        name: item for name, item in records.items() if item.is_managed and item.provisioner == call.actor
+    }
+    workers = describe_workers(catalog, reports)
+    usable_names = {worker.name for worker in workers if worker.is_usable}
+    live_names = {name for name, item in records.items() if item.has_live_key(catalog, now)}
+    live_names.update(worker.name for worker in workers if worker.state == "active")
+    plans = (job.record.plan for job in call.api.workload.running_jobs.values())
+    view = FleetView(
+        workers=[
+            ManagedWorker(name, item.has_live_key(catalog, now), item.has_joined, name in usable_names)
+            for name, item in managed.items()
+        ],
+        excluded_names=set(catalog.get_all(ExclusionRecord)),
+        foreign_names=live_names - managed.keys(),
+        is_settled=any(node.is_leader for node in status.coordinators)
+        and started_at > call.api.context.membership.epoch_observed_at + RECONNECTION_PERIOD_S,
+        job_count=status.job_counts["queued"] + status.job_counts["running"],
+        has_running_batch=any(batch.state == "running" for batch in status.batches),
+        min_worker_count=2 * status.collusion_threshold + 1,
+        recovery_threshold=max((plan.layout.code.recovery_threshold for plan in plans if plan), default=0),
+        bottleneck=None,
+        worker_busy_fraction=None,
+    )
+    if names := [
+        name
+        for name in usable_names & live_names & managed.keys()
+        if 0 < managed[name].certified_until < now + WORKER_LIFETIME_S / 2
+    ]:
+        await renew_workers(call, RenewalRequest(names))
+    return view

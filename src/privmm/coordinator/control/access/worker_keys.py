@@ -1,0 +1,65 @@
+"""A worker's name has one point and one live key, whether its tokens come from the API or the registry."""
+
+import time
+from collections import Counter
+
+from privmm.coordinator.control.access.revocations import add_revocations
+from privmm.field.primes import MAX_POINT
+from privmm.metadata.access_records import JoinRecord
+from privmm.metadata.catalog import Catalog
+from privmm.metadata.fleet_records import ProvisionedWorkerRecord
+from privmm.metadata.records import ExclusionRecord, RevocationRecord, WorkerRecord
+from privmm.metadata.transactions import Transaction
+from privmm.protocol.enrollment_api import MAX_RENEWAL_S
+from privmm.protocol.operations_api import Revocation
+
+
+def choose_point(catalog: Catalog, name: str) -> int:
+    """Return the point of a known name, or else the least used one.
+
+    The registry allocates upward without asking the cluster, so this allocates downward.
+    """
+    points = {join.worker_name: join.point for join in catalog.get_all(JoinRecord).values() if join.point}
+    points |= {key: record.point for key, record in catalog.get_all(WorkerRecord).items()}
+    provisioned, now = catalog.get_all(ProvisionedWorkerRecord), time.time()
+    points |= {key: record.point for key, record in provisioned.items()}
+    if name in points:
+        return points[name]
+    use_counts = Counter(points.values())
+    live_counts = Counter(item.point for item in provisioned.values() if item.has_live_key(catalog, now))
+    return min(range(MAX_POINT, 0, -1), key=lambda point: (live_counts[point], use_counts[point]))
+
+
+def list_counted_names(catalog: Catalog, provisioner: str) -> set[str]:
+    """Return the names that count toward the limit of `provisioner`.
+
+    A revocation takes no share back, so a name that has joined counts until its certificates have expired.
+    An excluded one makes room for its replacement.
+    """
+    now = time.time()
+    return {
+        name
+        for name, record in catalog.get_all(ProvisionedWorkerRecord).items()
+        if record.provisioner == provisioner
+        and (
+            record.has_live_key(catalog, now)
+            or (now < record.certified_until and catalog.get(ExclusionRecord, name) is None)
+        )
+    }
+
+
+def revoke_keys(transaction: Transaction, name: str, actor: str, kept_serial: str = "") -> None:
+    """Revoke the keys and the unused API token of `name` that the cluster knows, except `kept_serial`."""
+    catalog, now = transaction.catalog, time.time()
+    joins = catalog.get_all(JoinRecord).items()
+    expiry_times: dict[str, float | None] = {key: now for key, join in joins if join.worker_name == name}
+    if provisioned := transaction.get(ProvisionedWorkerRecord, name):
+        expiry_times[provisioned.serial] = now
+    if worker := transaction.get(WorkerRecord, name):
+        expiry_times.setdefault(worker.serial, worker.certificate_expires_at)
+    revocations = [
+        Revocation(serial, "worker", name, expires_at and max(expires_at, now) + MAX_RENEWAL_S)
+        for serial, expires_at in expiry_times.items()
+        if serial not in ("", kept_serial) and not catalog.get(RevocationRecord, serial)
+    ]
+    add_revocations(revocations, actor, transaction)

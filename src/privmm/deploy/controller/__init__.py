@@ -1,0 +1,1 @@
+"""`privmm fleet run`: rents workers while there is work."""

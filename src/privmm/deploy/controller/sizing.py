@@ -1,0 +1,70 @@
+"""How many workers the queue needs. It does no I/O, and the clock is passed in."""
+
+import math
+
+from privmm.protocol.provisioning_api import FleetView
+
+_TARGET_BUSY_FRACTION = 0.7
+_SPARE_RATIO = 1.25
+"""Of the workers that a job needs. The spares cover liars and reclaimed machines."""
+_MAX_KEPT_FRACTION = 0.8
+"""A smaller release is not worth the shares that it discards."""
+_GROWTH_FACTOR = 2
+_GROWTH_DELAY_S = 30.0
+"""The cluster measures its bottleneck over this time."""
+
+
+class FleetSizer:
+    """New work gets the whole fleet, since the first plans fix a batch's code."""
+
+    def __init__(self, max_worker_count: int, idle_timeout_s: float) -> None:
+        self._max_worker_count, self._idle_timeout_s = max_worker_count, idle_timeout_s
+        self.target_count = 0
+        self._has_started = False
+        """Whether a job has been queued since the fleet was last released."""
+        self._idle_since: float | None = None
+        self._trend, self._trend_since = "", 0.0
+        self._needed_count = 0
+        """The largest since `_trend_since`."""
+
+    def update_target(self, view: FleetView, machine_count: int, now: float) -> None:
+        if view.job_count or view.has_running_batch:
+            self._idle_since = None
+        elif self._idle_since is None:
+            self._idle_since = now
+        if self._idle_since is not None and now - self._idle_since >= self._idle_timeout_s:
+            self._has_started, self.target_count = False, 0
+        elif self._has_started:
+            self._follow_demand(self._count_needed_workers(view), now)
+        elif view.job_count:
+            self._has_started, self.target_count, self._trend = True, self._max_worker_count, ""
+        else:  # These are the machines of an earlier controller.
+            self.target_count = min(machine_count, self._max_worker_count)
+
+    def _follow_demand(self, needed_count: int, now: float) -> None:
+        """Change `target_count` once the demand has differed from it in one direction for long enough."""
+        trend = "grow" if needed_count > self.target_count else ""
+        if needed_count < _MAX_KEPT_FRACTION * self.target_count:
+            trend = "shrink"
+        if trend != self._trend:
+            self._trend, self._trend_since, self._needed_count = trend, now, 0
+        self._needed_count = max(self._needed_count, needed_count)
+        if trend and now - self._trend_since >= (
+            _GROWTH_DELAY_S if trend == "grow" else self._idle_timeout_s
+        ):
+            self.target_count, self._trend = self._needed_count, ""
+
+    def _count_needed_workers(self, view: FleetView) -> int:
+        # A smaller code would put more bytes on the coordinators' links.
+        keeps_code = view.bottleneck == "coordinators"
+        min_count = max(view.min_worker_count, view.recovery_threshold if keeps_code else 0)
+        if not view.job_count:
+            count = min(self.target_count, _SPARE_RATIO * min_count)
+        elif view.bottleneck == "workers":
+            count = max(_GROWTH_FACTOR * self.target_count, min_count)
+        elif view.bottleneck and view.worker_busy_fraction is not None:
+            busy_count = view.worker_busy_fraction * sum(worker.is_usable for worker in view.workers)
+            count = max(min(self.target_count, busy_count / _TARGET_BUSY_FRACTION), _SPARE_RATIO * min_count)
+        else:
+            count = max(self.target_count, min_count)
+        return min(math.ceil(count), self._max_worker_count)

@@ -1,0 +1,218 @@
+"""Which machines to launch and to terminate. It does no I/O, and the clock is passed in.
+
+All of this state is soft. The cluster stores a name's token before its launch, and the revocation of its key
+before its termination, so a restarted controller continues from the cluster's view and the provider's list.
+"""
+
+import itertools
+import math
+from collections import defaultdict, deque
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from privmm.deploy.controller.sizing import FleetSizer
+from privmm.protocol.provisioning_api import FleetView, ManagedWorker
+
+TOKEN_LIFETIME_S = 3600.0
+OFFLINE_TIMEOUT_S = 30.0
+"""How long a listed machine's worker may take to restart or to reconnect."""
+_FIRST_JOIN_TIMEOUT_S = 120.0
+_JOIN_TIMEOUT_FACTOR = 3
+"""Times the slowest of the recent joins."""
+_MAX_RETRY_DELAY_S = 60.0
+_TERMINATION_DELAY_S = 5.0
+
+StopCause = Literal["excluded", "revoked", "gone", "offline", "never_joined", "not_needed"]
+Outcome = Literal["succeeded", "failed", "not_run"]
+"""Of an action's command. It does not run if the request to the cluster fails."""
+
+
+@dataclass(frozen=True)
+class FleetSettings:
+    max_worker_count: int
+    idle_timeout_s: float
+    command_timeout_s: float
+    name_prefix: str
+    names: Sequence[str] = ()
+    """Replaces the names "<name_prefix>-<index>"."""
+    join_timeout_s: float | None = None
+
+
+class Launch(NamedTuple):
+    """Create a token, and run the launch command."""
+
+    name: str
+
+
+class Stop(NamedTuple):
+    """Revoke the key, and then run the terminate command."""
+
+    name: str
+    cause: StopCause
+    has_machine: bool
+    """False if the launch command may never have run. The terminate command then does not run."""
+
+
+@dataclass
+class _Machine:
+    action_ended_at: float = -math.inf
+    """Infinite while an action runs. A view or a listing from before then says nothing about this name."""
+    launched_at: float | None = None
+    """Set until the worker is usable."""
+    unusable_since: float | None = None
+    has_existed: bool = False
+    must_be_listed: bool = False
+    """A provider may list a new machine late. Once it has, or the launch has failed, absence is final."""
+    failure_count: int = 0
+    """Consecutive launches that gave no usable worker."""
+    join_timeout_count: int = 0
+    stop_count: int = 0
+    retry_at: float = -math.inf
+
+
+class FleetState:
+    def __init__(self, settings: FleetSettings) -> None:
+        self._settings = settings
+        self.sizer = FleetSizer(settings.max_worker_count, settings.idle_timeout_s)
+        self._machines = defaultdict[str, _Machine](_Machine)
+        self._listed_names = frozenset[str]()
+        self._listed_at = -math.inf
+        self._join_durations_s = deque[float](maxlen=100)
+        self.needs_listing = True
+        """Whether a machine is starting, stopping or offline."""
+
+    def observe_listing(self, names: Collection[str], started_at: float) -> None:
+        self._listed_names, self._listed_at = frozenset(names), started_at
+
+    def observe_outage(self) -> None:
+        """Time without a leader counts against no worker."""
+        for machine in self._machines.values():
+            machine.unusable_since = None
+
+    def finish_action(self, action: Launch | Stop, outcome: Outcome, now: float) -> None:
+        machine = self._machines[action.name]
+        machine.action_ended_at = now
+        if isinstance(action, Launch):
+            machine.must_be_listed = outcome != "succeeded"
+            machine.has_existed = outcome != "not_run"
+            machine.failure_count += 1
+            machine.retry_at = now + _get_retry_delay_s(1.0, machine.failure_count)
+        else:
+            machine.stop_count += 1
+
+    def decide_actions(self, view: FleetView, now: float) -> list[Launch | Stop]:
+        """`now` is when `view` was requested. Each returned action must be passed to `finish_action`."""
+        if not view.is_settled:
+            self.observe_outage()
+        workers = {worker.name: worker for worker in view.workers}
+        changing_names = {name for name, item in self._machines.items() if item.action_ended_at >= now}
+        stops, kept = list[Stop](), list[ManagedWorker]()
+        for worker in (worker for name, worker in workers.items() if name not in changing_names):
+            if cause := self._find_stop_cause(worker, view, now):
+                stops.append(self._create_stop(worker.name, cause))
+            elif worker.has_live_key:
+                kept.append(worker)
+        self.sizer.update_target(view, len(kept), now)
+        kept.sort(key=lambda worker: (not worker.is_usable, len(worker.name), worker.name))
+        stops += [self._create_stop(worker.name, "not_needed") for worker in kept[self.sizer.target_count :]]
+        occupied_names = changing_names | {
+            name
+            for name, worker in workers.items()
+            if worker.has_live_key or name in self._listed_names or not self._is_listing_current(name)
+        }
+        self.needs_listing = self._listed_at == -math.inf or any(
+            name not in workers or not workers[name].is_usable for name in occupied_names
+        )
+        # A machine that is still stopping counts toward the maximum, and not toward the target.
+        launch_count = min(
+            self.sizer.target_count - len(kept) - len(changing_names),
+            self._settings.max_worker_count - len(occupied_names),
+        )
+        actions: list[Launch | Stop] = [*stops]
+        if launch_count > 0 and view.job_count and self._listed_at > -math.inf:
+            actions += self._choose_launches(view, occupied_names, launch_count, now)
+        for action in actions:
+            self._machines[action.name].action_ended_at = math.inf
+        return actions
+
+    def _is_listing_current(self, name: str) -> bool:
+        return self._listed_at > self._machines[name].action_ended_at
+
+    def _find_stop_cause(self, worker: ManagedWorker, view: FleetView, now: float) -> StopCause | None:
+        machine, is_current = self._machines[worker.name], self._is_listing_current(worker.name)
+        is_listed = is_current and worker.name in self._listed_names
+        machine.has_existed |= is_listed or worker.has_joined
+        machine.must_be_listed |= is_listed or worker.has_joined
+        if not worker.has_live_key:
+            delay_s = _get_retry_delay_s(_TERMINATION_DELAY_S, machine.stop_count)
+            return "revoked" if is_listed and now >= machine.action_ended_at + delay_s else None
+        if worker.name in view.excluded_names:
+            return "excluded"
+        if worker.is_usable:  # Whatever the list says: it may be truncated.
+            if machine.launched_at is not None:
+                self._join_durations_s.append(now - machine.launched_at)
+            machine.launched_at = machine.unusable_since = None
+            machine.failure_count = machine.join_timeout_count = 0
+            return None
+        if not view.is_settled:
+            return None
+        if machine.unusable_since is None:
+            machine.unusable_since = now
+        if (
+            machine.must_be_listed
+            and is_current
+            and not is_listed
+            and self._listed_at >= machine.unusable_since
+        ):
+            return "gone"
+        unusable_s = now - machine.unusable_since
+        if machine.launched_at is None and worker.has_joined:
+            return "offline" if unusable_s >= OFFLINE_TIMEOUT_S else None
+        # Only a launch command that outlives an earlier controller can still create an unknown machine.
+        timeout_s = (
+            self._get_join_timeout_s(machine) if machine.has_existed else self._settings.command_timeout_s
+        )
+        if unusable_s < timeout_s:
+            return None
+        machine.join_timeout_count += 1
+        return "never_joined"
+
+    def _get_join_timeout_s(self, machine: _Machine) -> float:
+        """It doubles with each timeout, so that machines which have become slower still join."""
+        timeout_s = _FIRST_JOIN_TIMEOUT_S
+        if self._join_durations_s:
+            timeout_s = max(OFFLINE_TIMEOUT_S, _JOIN_TIMEOUT_FACTOR * max(self._join_durations_s))
+        timeout_s = self._settings.join_timeout_s or timeout_s
+        return min(timeout_s * 2.0 ** min(machine.join_timeout_count, 16), TOKEN_LIFETIME_S)
+
+    def _create_stop(self, name: str, cause: StopCause) -> Stop:
+        return Stop(name, cause, self._machines[name].has_existed)
+
+    def _choose_launches(
+        self, view: FleetView, occupied_names: set[str], count: int, now: float
+    ) -> list[Launch]:
+        """Use the first free names, which each night then shares, or a spare after two failures."""
+        unavailable_names = occupied_names | self._listed_names | view.excluded_names | view.foreign_names
+        free_names = (name for name in self._iterate_names(view) if name not in unavailable_names)
+        names = sorted(free_names, key=lambda name: self._machines[name].failure_count // 2)[:count]
+        launches = [Launch(name) for name in names if self._machines[name].retry_at <= now]
+        for name in (launch.name for launch in launches):
+            machine = self._machines[name]
+            machine.launched_at, machine.unusable_since, machine.stop_count = now, None, 0
+        return launches
+
+    def _iterate_names(self, view: FleetView) -> Iterator[str]:
+        """Generated names are bounded, so that failing launches cannot use up the evaluation points."""
+        settings = self._settings
+        if settings.names:
+            return iter(settings.names)
+        names = (f"{settings.name_prefix}-{index}" for index in itertools.count())
+        own_names = (
+            name for name in names if name not in view.excluded_names and name not in view.foreign_names
+        )
+        return itertools.islice(own_names, 2 * settings.max_worker_count)
+
+
+def _get_retry_delay_s(first_delay_s: float, attempt_count: int) -> float:
+    return min(first_delay_s * 2.0 ** min(attempt_count - 1, 16), _MAX_RETRY_DELAY_S)

@@ -1,0 +1,75 @@
+"""JSON requests and replies by which a provisioner admits workers, without the root authority's key."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from privmm.config import Endpoint, NonNegative
+from privmm.protocol.api import Reply, Request
+from privmm.protocol.certificates import DAY_S
+from privmm.protocol.enrollment_api import CertificateRequest
+
+TOKENS_PATH = "/v1/provisioning/tokens"
+KEY_REVOCATIONS_PATH = "/v1/provisioning/revocations"
+CONTROLLER_PATH = "/v1/provisioning/controller"
+NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}"
+
+ControllerId = Annotated[str, msgspec.Meta(max_length=32)]
+IdentityName = Annotated[str, msgspec.Meta(pattern=rf"^{NAME_PATTERN}\Z")]
+
+
+class TokenRequest(CertificateRequest, frozen=True):
+    """The caller creates the token's key, so no coordinator sees its secret."""
+
+    name: IdentityName
+    lifetime_s: Annotated[float, msgspec.Meta(gt=0, le=DAY_S)]
+    controller_id: ControllerId = ""
+    """Set by a fleet controller, which then answers for the machine."""
+
+
+class TokenReply(Reply, frozen=True):
+    certificate: str
+    issuer: str
+    """Both are PEM."""
+    coordinators: list[Endpoint]
+
+
+class KeyRevocationRequest(Request, frozen=True):
+    name: IdentityName
+    controller_id: ControllerId = ""
+
+
+class ControllerReport(Request, frozen=True):
+    controller_id: ControllerId
+    max_worker_count: NonNegative
+    is_first: bool
+    """A controller's first report supersedes the one that ran with the same credential."""
+
+
+class ManagedWorker(Reply, frozen=True):
+    """A name whose last token the caller's fleet controller has created."""
+
+    name: str
+    has_live_key: bool
+    has_joined: bool
+    is_usable: bool
+
+
+class FleetView(Reply, frozen=True, kw_only=True):
+    """All that a fleet controller learns of the cluster."""
+
+    workers: list[ManagedWorker]
+    excluded_names: set[str]
+    foreign_names: set[str]
+    """Those with a live key that someone else has created."""
+    is_settled: bool
+    """False in a failover, in which running workers seem offline."""
+    job_count: int
+    """Queued and running."""
+    has_running_batch: bool
+    min_worker_count: int
+    """2T + 1."""
+    recovery_threshold: int
+    """The largest of the running jobs' plans."""
+    bottleneck: Literal["workers", "coordinators", "client"] | None
+    worker_busy_fraction: float | None

@@ -1,0 +1,233 @@
+"""The fleet controller's decisions, against a model of the cluster and the provider with a virtual clock."""
+
+import math
+import random
+from collections import Counter
+
+import pytest
+
+from privmm.deploy.controller.state import FleetSettings, FleetState, Launch
+from privmm.protocol.provisioning_api import FleetView, ManagedWorker
+
+IDLE_TIMEOUT_S, COMMAND_TIMEOUT_S = 20, 60
+
+
+class World:
+    def __init__(self, max_worker_count=10, **settings):
+        self.settings = FleetSettings(max_worker_count, IDLE_TIMEOUT_S, COMMAND_TIMEOUT_S, "w", **settings)
+        self.state, self.now = FleetState(self.settings), 0
+        self.machines = {}
+        """By name, when the machine's worker joins."""
+        self.keys, self.joined_names, self.excluded_names, self.foreign_names = {}, set(), set(), set()
+        self.launches, self.terminations, self.commands = Counter(), Counter(), []
+        self.demand = {"job_count": 0, "bottleneck": None, "worker_busy_fraction": None}
+        self.is_settled = self.can_list = True
+        self.get_boot_s = lambda name: 5
+        self.get_behavior = lambda action: (1, True, True)
+        """Returns a command's duration, whether it takes effect, and whether it reports success."""
+        self.list_names = lambda: set(self.machines)
+
+    @property
+    def usable_names(self):
+        names = {name for name, at in self.machines.items() if at <= self.now and self.keys.get(name)}
+        return names - self.excluded_names
+
+    def restart_controller(self):
+        """Running commands outlive it."""
+        self.state = FleetState(self.settings)
+
+    def advance(self, duration_s):
+        for _ in range(duration_s):
+            self.now += 1
+            for command in [command for command in self.commands if command[0] <= self.now]:
+                self._finish_command(command)
+            if self.can_list:
+                self.state.observe_listing(self.list_names() | self.foreign_names, self.now)
+            for action in self.state.decide_actions(self._create_view(), self.now):
+                if isinstance(action, Launch):
+                    assert action.name not in self.machines.keys() | self.excluded_names | self.foreign_names
+                    self.joined_names.discard(action.name)
+                self.keys[action.name] = isinstance(action, Launch)
+                duration_s, *result = self.get_behavior(action)
+                self.commands.append((self.now + duration_s, action, self.state, *result))
+            assert len(self.machines) <= self.settings.max_worker_count
+
+    def _finish_command(self, command):
+        _, action, state, has_effect, is_successful = command
+        self.commands.remove(command)
+        if isinstance(action, Launch):
+            self.launches[action.name] += 1
+            if has_effect:
+                self.machines[action.name] = self.now + self.get_boot_s(action.name)
+        elif action.has_machine:
+            assert self.launches[action.name]
+            self.terminations[action.name] += 1
+            if has_effect:
+                self.machines.pop(action.name, None)
+        state.finish_action(action, "succeeded" if is_successful else "failed", self.now - 0.5)
+
+    def _create_view(self):
+        self.joined_names |= self.usable_names
+        usable_names = self.usable_names if self.is_settled else set()
+        workers = [
+            ManagedWorker(name, has_key, name in self.joined_names, name in usable_names)
+            for name, has_key in self.keys.items()
+        ]
+        return FleetView(
+            workers=workers,
+            excluded_names=self.excluded_names,
+            foreign_names=set(),
+            is_settled=self.is_settled,
+            min_worker_count=3,
+            **{"has_running_batch": False, "recovery_threshold": 0} | self.demand,
+        )
+
+
+def start_world(*arguments, **settings):
+    world = World(*arguments, **settings)
+    world.demand["job_count"] = 1
+    world.advance(10)
+    assert len(world.usable_names) == world.settings.max_worker_count
+    return world
+
+
+def test_each_night_launches_the_same_names_and_ends_with_none():
+    world = World()
+    world.foreign_names = {"w-1", "database"}
+    for night in range(1, 4):
+        world.advance(100)
+        assert not world.machines
+        world.demand["job_count"] = 5
+        world.advance(10)
+        assert world.launches == {f"w-{index}": night for index in range(11) if index != 1}
+        world.demand["job_count"] = 0
+        world.advance(IDLE_TIMEOUT_S - 1)
+        assert len(world.usable_names) == 10
+    world.advance(5)
+    assert world.terminations == world.launches and not any(world.keys.values())
+
+
+def test_reclaimed_machine_returns_under_its_name_and_an_excluded_one_does_not():
+    world = start_world()
+    del world.machines["w-2"]
+    world.excluded_names.add("w-3")
+    world.advance(15)
+    assert world.usable_names == world.machines.keys() == {f"w-{index}" for index in range(11) if index != 3}
+
+
+def test_listed_machine_whose_worker_died_is_replaced():
+    world = start_world()
+    world.machines["w-2"] = math.inf
+    world.advance(25)
+    assert not world.terminations
+    world.advance(20)
+    assert world.terminations == {"w-2": 1} and len(world.usable_names) == 10
+
+
+def test_machine_that_never_joins_is_replaced_by_a_spare():
+    world = World(names=["bad", *"abcdefghij"])
+    world.get_boot_s, world.demand["job_count"] = lambda name: math.inf if name == "bad" else 5, 1
+    world.advance(120)
+    assert world.machines.keys() == world.usable_names == set("abcdefghij")
+
+
+def test_machines_that_boot_slower_than_before_still_join():
+    world = start_world()
+    world.machines.clear()
+    world.get_boot_s = lambda name: 200
+    world.advance(900)
+    assert len(world.usable_names) == 10
+
+
+@pytest.mark.parametrize("fault", ["failover", "empty_list", "failed_list", "restart"])
+def test_no_working_machine_is_terminated(fault):
+    world = start_world()
+    world.is_settled, world.can_list = fault != "failover", fault != "failed_list"
+    if fault == "empty_list":
+        world.list_names = set
+    elif fault == "restart":
+        world.restart_controller()
+    world.advance(300)
+    assert not world.terminations and world.launches.total() == 10
+
+
+def test_idle_fleet_is_terminated_while_the_list_fails():
+    world = start_world()
+    world.can_list, world.demand["job_count"] = False, 0
+    world.restart_controller()
+    world.advance(IDLE_TIMEOUT_S + 3)
+    assert not world.machines
+
+
+def test_failing_launches_back_off_and_use_few_names():
+    world = World()
+    world.get_behavior, world.demand["job_count"] = lambda action: (1, False, False), 1
+    world.advance(3600)
+    assert len(world.launches) <= 20 and world.launches.total() < 1300
+    world.get_behavior = lambda action: (1, True, True)
+    world.advance(75)
+    assert len(world.usable_names) == 10
+
+
+@pytest.mark.parametrize(("bottleneck", "expected_count"), [("client", 15), ("coordinators", 50)])
+def test_idle_workers_are_released_and_return_when_they_limit(bottleneck, expected_count):
+    world = start_world(100)
+    for _ in range(5 * IDLE_TIMEOUT_S):
+        busy_fraction = 10 / len(world.usable_names)
+        world.demand |= {
+            "bottleneck": bottleneck,
+            "worker_busy_fraction": busy_fraction,
+            "recovery_threshold": 40,
+        }
+        world.advance(1)
+    assert len(world.machines) == expected_count
+    world.demand["bottleneck"] = "workers"
+    world.advance(110)
+    assert len(world.usable_names) == 100
+
+
+def test_brief_bottleneck_releases_nothing():
+    world = start_world()
+    for bottleneck in ["client", "workers"] * 5:
+        world.demand |= {"bottleneck": bottleneck, "worker_busy_fraction": 0.0}
+        world.advance(IDLE_TIMEOUT_S - 2)
+    assert not world.terminations
+
+
+def test_running_batch_without_jobs_keeps_the_smallest_fleet():
+    world = start_world()
+    world.demand |= {"job_count": 0, "has_running_batch": True}
+    world.advance(5 * IDLE_TIMEOUT_S)
+    assert len(world.machines) == 4
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_random_faults_never_pass_the_maximum_and_the_fleet_recovers(seed):
+    generator, world = random.Random(seed), World()
+    world.foreign_names = {"w-4"}
+    world.get_boot_s = lambda name: generator.choice([2, 5, 40, math.inf])
+    world.get_behavior = lambda action: generator.choice(
+        [(1, True, True)] * 4 + [(1, False, False), (3, True, False), (COMMAND_TIMEOUT_S - 1, True, False)]
+    )
+    for _ in range(150):
+        world.is_settled, world.can_list = generator.random() < 0.9, generator.random() < 0.8
+        world.demand["job_count"] = int(generator.random() < 0.6)
+        name, fault = generator.choice([*sorted(world.machines), "absent"]), generator.random()
+        if fault < 0.3:
+            world.machines.pop(name, None)
+        elif fault < 0.35:
+            world.excluded_names.add(name)
+        elif fault < 0.45:
+            world.restart_controller()
+        world.advance(generator.randrange(1, 30))
+    world.is_settled = world.can_list = True
+    world.get_boot_s, world.get_behavior, world.demand["job_count"] = (
+        lambda name: 5,
+        lambda action: (1, True, True),
+        1,
+    )
+    world.advance(4000)
+    assert len(world.usable_names) == 10
+    world.demand["job_count"] = 0
+    world.advance(IDLE_TIMEOUT_S + 5)
+    assert not world.machines and not any(world.keys.values())

@@ -1,0 +1,179 @@
+"""A provisioner creates join tokens through the API, within its limit."""
+
+import contextlib
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import privmm
+from privmm.deploy.credentials.tokens import decode_token
+from privmm.deploy.enrollment import join_cluster
+from privmm.deploy.provisioner import create_token, revoke_key
+from privmm.protocol.identity import load_identity
+from tests.cluster.support import start_cluster
+from tests.deploy.helpers import enroll_node, get_worker_states, send_request
+from tests.deploy.test_join import create_tokens
+from tests.deploy.test_key_replacement import is_key_accepted
+from tests.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with start_cluster(0, 1) as started:
+        yield started
+
+
+@pytest.fixture(autouse=True)
+def extend_revocation_timeout(monkeypatch):
+    monkeypatch.setattr("privmm.cli.fleet._REVOCATION_TIMEOUT_S", 600.0)
+
+
+def enroll_provisioner(run_cli, cluster, max_worker_count):
+    return enroll_node(run_cli, cluster, "client", "--role", "provisioner", "--max-workers", max_worker_count)
+
+
+def connect_profile(profile):
+    return privmm.Client.from_file(profile / "client.toml")
+
+
+def join_machine(token, directory):
+    join_cluster(decode_token(token) if isinstance(token, str) else token, Path(directory))
+    return load_identity(Path(directory, "credential"))
+
+
+def test_provisioner_role_needs_a_limit_and_keeps_it_after_renewal(cluster, run_cli):
+    for options in (["--role", "provisioner"], ["--max-workers", 3]):
+        run_cli("client", "enroll", "-d", cluster.data_directory, *options, exit_code=2)
+    profile = enroll_provisioner(run_cli, cluster, 3)
+    run_cli("credential", "renew", profile, "-d", cluster.data_directory)
+    assert load_identity(profile / "credential").max_worker_count == 3
+
+
+def test_token_opens_one_join_and_nothing_else(cluster, run_cli, tmp_path):
+    [text] = create_tokens(run_cli, "once", "--profile", enroll_provisioner(run_cli, cluster, 1))
+    decode_token(text).write_credential(tmp_path)
+    port = cluster.coordinators[0].config.endpoint.port
+    for request in (("GET", "/health"), ("POST", "/enrollment/renew"), ("POST", "/v1/provisioning/tokens")):
+        assert send_request(tmp_path, port, *request)[0] == 403
+    assert load_identity(tmp_path).role == "token" and join_machine(text, "first").role == "worker"
+    with pytest.raises(privmm.InvalidInputError, match="already used"):
+        join_machine(text, "second")
+
+
+def test_name_keeps_one_point_and_one_key_whoever_creates_its_token(cluster, run_cli):
+    operator = ["-d", cluster.data_directory]
+    first, second = (["--profile", enroll_provisioner(run_cli, cluster, 2)] for _ in range(2))
+    for name, creators in (("a", [first, first, operator, second]), ("b", [operator, first, operator])):
+        points = set()
+        for index, options in enumerate(creators):
+            unused, token = (create_tokens(run_cli, name, *options)[0] for _ in range(2))
+            assert index == 0 or not is_key_accepted(cluster, f"{name}{index - 1}")
+            points.add(join_machine(token, f"{name}{index}").point)
+            with pytest.raises(privmm.InvalidInputError, match="revoked"):
+                join_machine(unused, "unused")
+            assert is_key_accepted(cluster, f"{name}{index}")
+        assert len(points) == 1
+
+
+def test_machine_joins_again_on_its_old_disk_and_an_old_token_harms_nothing(cluster, run_cli):
+    with connect_profile(enroll_provisioner(run_cli, cluster, 1)) as client:
+        join_machine(first := create_token(client, "node", 600), "disk")
+        old_key = Path("disk/credential/key.pem").read_bytes()
+        join_machine(create_token(client, "node", 600), "disk")
+    with pytest.raises(privmm.InvalidInputError, match="revoked"):
+        join_machine(first, "disk")
+    assert is_key_accepted(cluster, "disk") and Path("disk/credential/key.pem").read_bytes() != old_key
+
+
+def test_limit_counts_joined_names_until_an_operator_revokes_them(cluster, run_cli):
+    profile = enroll_provisioner(run_cli, cluster, 2)
+    with connect_profile(profile) as client:
+        join_machine(create_token(client, "joined", 600), "joined")
+        create_token(client, "unused", 600)
+        assert "limit of 2" in run_cli("worker", "token", "third", "--profile", profile, exit_code=1).stderr
+        revoke_key(client, "unused")
+        revoke_key(client, "joined")
+        create_token(client, "third", 600)
+        with pytest.raises(privmm.InvalidInputError, match="limit of 2"):
+            create_token(client, "fourth", 600)
+        run_cli("credential", "revoke", "worker", "joined", "-d", cluster.data_directory)
+        create_token(client, "fourth", 600)
+
+
+def test_provisioner_renews_and_revokes_only_its_own_workers(cluster, run_cli):
+    own, other = (["--profile", enroll_provisioner(run_cli, cluster, 2)] for _ in range(2))
+    joined, unused = create_tokens(run_cli, "own-0", "own-1", *own)
+    join_machine(joined, "own")
+    run_cli("worker", "renew", "own-0", *own)
+    run_cli("worker", "renew", "own-0", "--lifetime-days", 2, *own, exit_code=1)
+    run_cli("worker", "renew", "own-0", *other, exit_code=1)
+    run_cli("credential", "revoke", "worker", "own-0", *other, exit_code=1)
+    assert is_key_accepted(cluster, "own")
+    run_cli("credential", "revoke", "client", own[1].name, "-d", cluster.data_directory)
+    with pytest.raises(privmm.InvalidInputError, match="revoked"):
+        join_machine(unused, "unused")
+
+
+def test_replaced_key_is_a_new_holder_and_stays_excluded(run_cli, start_cli):
+    with start_cluster(3, 1) as cluster:
+        client, options = cluster.connect(), ["--profile", enroll_provisioner(run_cli, cluster, 1)]
+        client.set_policy(max_holder_ratio=2, allow_weaker=True)
+        a, b = (client.upload(np.ones((8, 8), np.int16)) for _ in range(2))
+
+        def replace_worker(directory):
+            cluster.workers[0].kill()
+            [token] = create_tokens(run_cli, cluster.workers[0].name, *options)
+            start_cli("worker", "run", "--join", token, "--data-directory", directory, "--disk", 0)
+            wait_until(Path(directory, "credential/certificate.pem").exists)
+
+        def count_holders():
+            job = client.submit(a, b)
+            assert (job.result(120) == 8).all()
+            return job.get_status().plan.holder_count
+
+        assert count_holders() == 3
+        replace_worker("second")
+        assert count_holders() == 4
+        client.exclude_worker(cluster.workers[0].name)
+        replace_worker("third")
+        assert get_worker_states(client)[cluster.workers[0].name] == "excluded"
+
+
+def test_limit_and_points_hold_under_concurrency_a_failover_and_a_lost_store(run_cli):
+    with privmm.LocalCluster(0, 1, 3, shards_per_coordinator=1) as cluster:
+        profile, points = enroll_provisioner(run_cli, cluster, 20), {}
+
+        def request_token(index):
+            if index == 12:
+                cluster.coordinators[0].kill()
+            with (
+                privmm.Client.from_file(profile / "client.toml", retry_timeout_s=120) as client,
+                contextlib.suppress(privmm.InvalidInputError),
+            ):
+                points[f"w{index}"] = create_token(client, f"w{index}", 3600).identity.point
+
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(request_token, range(40)))
+        assert len(points) == len(set(points.values())) == 20
+        for node in cluster.coordinators:
+            node.kill()
+        for node in cluster.coordinators:
+            shutil.rmtree(node.config.data_directory)
+        with ThreadPoolExecutor(3) as executor:
+            list(executor.map(lambda node: node.restart(), cluster.coordinators))
+        with privmm.Client.from_file(profile / "client.toml", retry_timeout_s=120) as client:
+            name = max(points, key=points.get)
+            assert create_token(client, name, 3600).identity.point == points[name]
+            with pytest.raises(privmm.InvalidInputError, match="limit of 20"):
+                create_token(client, "another", 3600)
+
+
+def test_expired_token_frees_its_quota(cluster, run_cli):
+    with connect_profile(enroll_provisioner(run_cli, cluster, 1)) as client:
+        create_token(client, "brief", 0.01)
+        time.sleep(0.02)
+        assert create_token(client, "later", 600).identity.name == "later"
