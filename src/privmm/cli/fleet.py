@@ -50,10 +50,10 @@ def create_tokens(
 
     if names and count:
         raise click.UsageError("one name is one identity: omit NAMES to use --count")
-    if len(set(names)) < len(names):
-        raise InvalidInputError("NAMES repeats a name, and a name has one token at a time")
     if not target.uses_api_for_tokens():
         tokens = _create_registry_tokens(target, names, count or 1, lifetime_s)
+    elif len(set(names)) < len(names):
+        raise InvalidInputError("NAMES repeats a name, and a name has one token at a time")
     else:
         with target.connect() as client:
             names = names or tuple(f"worker-{secrets.token_hex(6)}" for _ in range(count or 1))
