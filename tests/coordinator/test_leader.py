@@ -170,6 +170,18 @@ async def test_stall_of_one_job_shrinks_no_other_plan(leader, monkeypatch):
     assert problem.batch_code == other.layout.code == first.layout.code and fleet.usable_count == len(POINTS)
 
 
+async def test_a_new_leader_continues_a_batch_with_the_code_of_its_unstalled_jobs(tmp_path, monkeypatch):
+    async with start_leader(tmp_path) as leader:
+        leader.set_fleet(POINTS)
+        first = await leader.start_job(await leader.create_inputs(SHAPE), batch_id="batch")
+        await leader.stall_job(await leader.start_job(await leader.create_inputs(SHAPE), batch_id="batch"), 4)
+    async with start_leader(tmp_path) as leader:
+        monkeypatch.setattr(planner, "plan_product", Mock(wraps=planner.plan_product))
+        leader.set_fleet(POINTS)
+        await leader.start_job(await leader.create_inputs(SHAPE), batch_id="batch")
+        assert planner.plan_product.call_args.args[0].batch_code == first.layout.code
+
+
 async def test_stalled_plan_gives_up_sharings_that_shut_out_a_needed_worker(tmp_path):
     async with start_leader(tmp_path, collusion_threshold=10, max_holder_ratio=1) as leader:
         leader.set_fleet(range(1, 22))

@@ -61,6 +61,27 @@ def test_on_one_machine_a_probe_counts_only_if_the_cores_were_not_its_limit(cpu_
     assert (plan_product(BATCH, fleet) == unprobed_choice) == is_ignored
 
 
+NIGHT = Problem(Factor(200_000, 2, 30, 40), Factor(4000, 2, 30, 10), 20_000, 4, has_consumer=True)
+NIGHT_FLEET = FleetSummary(
+    300, 0, 1.28e11, 2.5e8, 3 << 30, 24, 11 << 28, (2,), 16 * 10**9, LinkRates(7e7, 1e8, 1.1e8), 4e-9, 300
+)._replace(link_cpu_fraction=0.8)
+
+
+@pytest.mark.parametrize("macs_per_second", [6.4e10, 1.28e11, 2.56e11])
+def test_the_night_is_dealt_and_collected_with_a_code_that_waits_for_no_slow_worker(macs_per_second):
+    workload = plan_product(NIGHT, NIGHT_FLEET._replace(macs_per_second=macs_per_second)).workload
+    assert workload.paths == Paths(is_dealt=True, is_collected=True)
+    assert workload.code.recovery_threshold <= 135 + 135 / 3
+
+
+@pytest.mark.parametrize("changes", [{"link_bytes_per_second": 1e7}, {"worker_cpu_s_per_byte": 3.2e-8}])
+def test_a_batch_keeps_its_paths_when_the_workers_measure_lower_rates_under_its_load(changes):
+    first = plan_product(NIGHT, NIGHT_FLEET).workload
+    problem = NIGHT._replace(batch_code=first.code, batch_paths=first.paths)
+    later = plan_product(problem, NIGHT_FLEET._replace(**changes)).workload
+    assert (later.code, later.paths) == (first.code, first.paths)
+
+
 def test_the_policy_peers_applies_to_a_tiny_job_but_collects_nothing_with_an_entropy_device():
     problem = Problem(Factor(10, 2, 10, 1), Factor(10, 2, 10, 1), 10, 4)
     fleet = THIN_UPLINK._replace(data_path="peers")

@@ -110,7 +110,7 @@ class FleetSummary(NamedTuple):
 
     @property
     def has_slow_coordinator_links(self) -> bool:
-        """Whether the probe found their limit: the fast workers' links alone could have carried more.
+        """Whether the probe found their limit: their cores were busy, or the workers could have carried more.
 
         On one machine it measures processors instead, unless both they and the shards had time to spare.
         """
@@ -119,6 +119,8 @@ class FleetSummary(NamedTuple):
         cpu_fraction = max(self.link_cpu_fraction, self.shard_rates.total * S_PER_PIECE_BYTE)
         if self.shared_core_count and cpu_fraction > 1 / 2:
             return False
+        if self.link_cpu_fraction > 1 / 2:
+            return True
         probed_count = min(self.usable_count, PROBED_WORKER_COUNT * self.shard_count)
         fleet_rate = _FAST_FRACTION * probed_count * self.link_bytes_per_second
         return self.shard_count * self.shard_rates.outbound < fleet_rate

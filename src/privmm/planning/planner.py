@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -39,6 +39,11 @@ _MAX_COLUMN_SPLITS = 6
 _LARGE_RECOVERY_FRACTIONS = (0.75, 0.72, 0.69, 0.66, 0.63, 0.6)
 """These move fewer bytes and wait for slow workers, which pays where the coordinators' links are the limit.
 The rest of the fleet is slack for a malicious tenth and for reclaimed workers."""
+_MAX_COLLECTED_RECOVERY_FRACTION = 0.6
+"""A larger R saves a collected plan few bytes, and every cell would wait for many slow workers."""
+_SHORTLIST_LENGTH = 40
+"""Peer paths are priced for the codes of this many cheapest direct plans, and of as many with the least
+worker time. All codes would block the leader's loop for longer than its heartbeats allow."""
 _MAX_KEPT_RECOVERY_FRACTION = 0.95
 """Of the usable workers. A code in use is kept until it needs more."""
 _MIN_GAIN_FACTOR = 1.04
@@ -96,10 +101,17 @@ class Factor(NamedTuple):
 
 
 class BatchCode(NamedTuple):
-    """The code of a batch's earlier jobs, and the fleet that it was chosen for."""
+    """The code and the paths of a batch's earlier jobs, and the fleet that the code was chosen for."""
 
     code: Code
     worker_count: int
+    paths: Paths
+
+    @classmethod
+    def from_choice(cls, choice: "Choice", worker_count: int, previous: "BatchCode | None") -> "BatchCode":
+        if previous and previous.code == choice.layout.code:
+            worker_count = previous.worker_count
+        return cls(choice.layout.code, worker_count, choice.workload.paths)
 
     def is_outgrown(self, worker_count: int) -> bool:
         return worker_count >= _MIN_GAIN_FACTOR * self.worker_count
@@ -113,6 +125,7 @@ class Problem(NamedTuple):
     stores_masks: bool = False
     batch_code: Code | None = None
     """The code of the batch's earlier jobs."""
+    batch_paths: Paths = DIRECT_PATHS
     remaining_job_count: int | None = None
     """Set if the fleet has outgrown `batch_code`: the jobs that could repay another code's sharings."""
     previous: Layout | None = None
@@ -123,6 +136,11 @@ class Problem(NamedTuple):
     @property
     def job_count(self) -> int:
         return self.left.reuse_count * self.right.reuse_count
+
+    def list_kept_codes(self) -> list[Code]:
+        """Return the codes of the batch and of the live sharings."""
+        codes = self.batch_code, *(partition.code for partition in self.left.cached + self.right.cached)
+        return [code for code in codes if code]
 
     def get_factors(self, transposed: bool) -> tuple[Factor, Factor]:
         return (self.right, self.left) if transposed else (self.left, self.right)
@@ -166,8 +184,7 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
     def get_cost(option: tuple[_Candidate, Estimate]) -> float:
         return compute_cost(option[1], fleet, problem.job_count) * _get_penalty(*option, problem, fleet)
 
-    paths = FIXED_PATHS.get(fleet.data_path, DIRECT_PATHS)
-    paths = paths._replace(is_collected=False) if problem.stores_masks else paths
+    paths, *other_paths = _list_paths(problem, fleet)
     if not (options := _estimate_candidates(problem, fleet, paths, is_b_awaited=False)):
         raise build_limit_error(fleet)
     best, estimate = min(options, key=get_cost)
@@ -183,9 +200,11 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
     # Peer paths only relieve the trusted side, so this bounds their time. It keeps most plans quick.
     min_peer_s = min(item.worker_s for _, item in options) + get_peer_setup_time(fleet) / problem.job_count
     if estimate.swinging_s > _PEER_PATH_PENALTY * min_peer_s:
-        is_code_kept = best.workload.code == problem.batch_code and not problem.remaining_job_count
-        for paths in _list_optional_paths(problem, fleet):
-            options += _estimate_candidates(problem, fleet, paths, is_b_awaited, is_code_kept)
+        by_worker_time = sorted(options, key=lambda option: option[1].worker_s)
+        shortlist = sorted(options, key=get_cost)[:_SHORTLIST_LENGTH] + by_worker_time[:_SHORTLIST_LENGTH]
+        codes = {(item.workload.code, item.transposed) for item, _ in shortlist}
+        for paths in other_paths:
+            options += _estimate_candidates(problem, fleet, paths, is_b_awaited, codes)
         best, estimate = min(options, key=get_cost)
     layout, code = _build_layout(best, problem), best.workload.code
     if not is_within_limits(layout.a.range_count, layout.b.range_count, layout.a.part_count):
@@ -210,13 +229,19 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
     return Choice(layout, estimate, _count_interleaved_jobs(layout, estimate, fleet), reason, best.workload)
 
 
-def _list_optional_paths(problem: Problem, fleet: FleetSummary) -> list[Paths]:
-    """With an entropy device, pads would weaken secrecy, and only the shards that can read it could deal."""
-    if fleet.data_path != "auto" or not fleet.peer_count or problem.stores_masks:
-        return []
-    if fleet.shard_rates and min(fleet.shard_rates) < _MIN_PEER_SHARD_BYTES_PER_SECOND:
-        return []
-    return [Paths(is_dealt=True), Paths(is_collected=True), Paths(is_dealt=True, is_collected=True)]
+def _list_paths(problem: Problem, fleet: FleetSummary) -> list[Paths]:
+    """Return the paths to price. The first uses the fewest peer roles.
+
+    With an entropy device, pads would weaken secrecy, and only the shards that can read it could deal.
+    A batch never drops a peer path, because workers measure lower rates under its own load.
+    """
+    if paths := FIXED_PATHS.get(fleet.data_path):
+        return [paths._replace(is_collected=False) if problem.stores_masks else paths]
+    is_link_too_slow = fleet.shard_rates and min(fleet.shard_rates) < _MIN_PEER_SHARD_BYTES_PER_SECOND
+    if not fleet.peer_count or problem.stores_masks or is_link_too_slow:
+        return [DIRECT_PATHS]
+    options = (sorted({is_used, True}) for is_used in problem.batch_paths[:2])
+    return list(itertools.starmap(Paths, itertools.product(*options)))
 
 
 def _describe_paths(paths: Paths) -> str:
@@ -228,15 +253,28 @@ def _describe_paths(paths: Paths) -> str:
 
 
 def _estimate_candidates(
-    problem: Problem, fleet: FleetSummary, paths: Paths, is_b_awaited: bool, is_code_kept: bool = False
+    problem: Problem,
+    fleet: FleetSummary,
+    paths: Paths,
+    is_b_awaited: bool,
+    shortlist: Container[tuple[Code, bool]] | None = None,
 ) -> list[tuple[_Candidate, Estimate]]:
-    """`is_b_awaited` is whether the first matrix of side a fills the window while all of side b arrives."""
+    """`is_b_awaited` is whether the first matrix of side a fills the window while all of side b arrives.
+
+    `shortlist` limits the codes and their values of `transposed`.
+    """
     orientations = (problem.previous.a.transposed,) if problem.previous else (False, True)
+    max_collected_count = max(
+        get_min_recovery_threshold(problem.left.mask_count, problem.right.mask_count),
+        _MAX_COLLECTED_RECOVERY_FRACTION * fleet.planned_count,
+    )
+    kept_codes = problem.list_kept_codes()
     candidates = [
         candidate
         for transposed in orientations
         for code in _iterate_codes(transposed, problem, fleet)
-        if code == problem.batch_code or not is_code_kept
+        if shortlist is None or (code, transposed) in shortlist
+        if not paths.is_collected or code.recovery_threshold <= max_collected_count or code in kept_codes
         for group_factor in ((1, _SLOW_LINK_GROUP_FACTOR) if is_b_awaited else (1,))
         for part_factor in ((1,) if transposed or _fits_cache(code, problem, fleet) else _PART_FACTORS)
         for candidate in _iterate_candidates(
@@ -327,7 +365,7 @@ def _iterate_codes(transposed: bool, problem: Problem, fleet: FleetSummary) -> I
                 break
             rows = min(data_count // inner, a.width)
             splits |= {(rows, inner, columns), (rows, min(data_count // rows, problem.inner), columns)}
-    for code in filter(None, [problem.batch_code, *(partition.code for partition in a.cached + b.cached)]):
+    for code in problem.list_kept_codes():
         if code.recovery_threshold <= _MAX_KEPT_RECOVERY_FRACTION * fleet.usable_count:
             splits.add(code.splits)
     codes = (Code(*split, a.mask_count, b.mask_count, problem.prime_count) for split in sorted(splits))

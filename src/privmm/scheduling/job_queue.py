@@ -26,7 +26,8 @@ _MAX_REQUEST_COUNT = 1024
 """Of a size class. It replaces MAX_RUNNING_JOB_COUNT in that division for the first job of a request."""
 _JOB_OVERHEAD_S = 0.005
 """The coordinators' time for any job, which a plan's estimate omits."""
-_LOCAL_MEMORY_FRACTION = 0.5
+_LOCAL_MEMORY_FRACTION = 0.75
+"""Of a worker's memory. The rest holds the stripes in use, and the shares in transit."""
 _NOT_DUE = 1 << 62
 _MAX_EXPRESS_MACS = 1 << 22
 _MAX_EXPRESS_ENTRIES = 1 << 16

@@ -279,6 +279,7 @@ class Dispatcher:
         parts = self._catalog.get_group(BatchPartRecord, record.batch_id) if record.batch_id else {}
         first_part = min(parts.values(), key=lambda part: part.started_at, default=None)
         client_name = first_part.actor if first_part else record.client_name
+        self._planner.restore_batch_code(record)
         job = self._table.add_job(record, self._planner.should_group_by_b(record), client_name)
         for result in job_records.list_results(self._catalog, record):
             job.add_result(result)

@@ -25,6 +25,7 @@ from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord, Pl
 from privmm.planning import planner
 from privmm.planning.cost_model import FleetSummary
 from privmm.planning.factors import create_factor
+from privmm.planning.paths import DIRECT_PATHS
 from privmm.scheduling import job_queue
 from privmm.scheduling.fleet import summarize_fleet
 from privmm.scheduling.sizing import MemorySizes, get_task_bytes
@@ -93,6 +94,14 @@ class JobPlanner:
             shared_core_count=self._shared_core_count,
         )
 
+    def restore_batch_code(self, job: JobRecord) -> None:
+        """Continue an earlier leader's batch. Its plan with the largest R is not one that a stall shrank."""
+        if job.plan and self._has_inputs(job):
+            key, code = self._get_batch_key(job), job.plan.layout.code
+            known = self._batch_codes.get(key)
+            if not known or known.code.recovery_threshold < code.recovery_threshold:
+                self._batch_codes[key] = planner.BatchCode(code, job.plan.worker_count, job.plan.paths)
+
     def estimate_new_batch(self, job: JobRecord) -> BatchSize:
         """Return the size of the job's batch, or an empty one if the batch has its code already."""
         if job.plan or self._get_batch_key(job) in self._batch_codes or not (trial := self._try_plan(job)):
@@ -121,9 +130,7 @@ class JobPlanner:
 
     def _try_plan(self, job: JobRecord) -> tuple[planner.Problem, planner.Choice] | None:
         """Return what the job's plan would be now, if it can have one."""
-        # A mirror that catches up reports a job's creation after its end and the deletion of its inputs.
-        has_inputs = all(self._catalog.get(MatrixRecord, key) for key in (job.a_id, job.b_id))
-        if 0 in job.shape or not has_inputs or self.usable_count < self.get_min_worker_count(job):
+        if 0 in job.shape or not self._has_inputs(job) or self.usable_count < self.get_min_worker_count(job):
             return None
         try:
             problem = self._build_problem(job, self._list_usable_sets(job, ()), has_reported_block=False)
@@ -183,8 +190,10 @@ class JobPlanner:
         )
         choice = self._choose_plan(job, problem, may_wait)
         is_for_whole_fleet = (job.worker_limit or self.usable_count) >= self.responsive_count
-        if is_for_whole_fleet and choice.layout.code != problem.batch_code:
-            self._batch_codes[batch] = planner.BatchCode(choice.layout.code, self.responsive_count)
+        if is_for_whole_fleet:
+            self._batch_codes[batch] = planner.BatchCode.from_choice(
+                choice, self.responsive_count, self._batch_codes.get(batch)
+            )
         if len(self._batch_codes) > _MAX_BATCH_COUNT:
             self._batch_codes.popitem(last=False)
         new_sets: list[SharingSetRecord] = []
@@ -274,6 +283,7 @@ class JobPlanner:
             prime_count=self._count_primes(job),
             stores_masks=policy.entropy_device is not None,
             batch_code=batch_code.code if batch_code else None,
+            batch_paths=batch_code.paths if batch_code else DIRECT_PATHS,
             remaining_job_count=remaining_count if is_outgrown else None,
             previous=job.plan.layout if job.plan and has_results else None,
             has_consumer=job.consumer_id is not None,
@@ -322,6 +332,10 @@ class JobPlanner:
             left.public,
             right.public,
         )
+
+    def _has_inputs(self, job: JobRecord) -> bool:
+        """A mirror that catches up reports a job's creation after its end and the deletion of its inputs."""
+        return all(self._catalog.get(MatrixRecord, key) for key in (job.a_id, job.b_id))
 
     def _get_inputs(self, job: JobRecord) -> tuple[MatrixRecord, MatrixRecord]:
         matrices = self._catalog.get_all(MatrixRecord)
