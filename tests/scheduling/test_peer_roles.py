@@ -4,7 +4,7 @@ import pytest
 
 from privmm.planning.paths import Paths
 from privmm.protocol.commands import OpenCell, SendSegment, Task
-from privmm.protocol.messages import PeerReport
+from privmm.protocol.messages import PeerReport, ShareLost
 from privmm.scheduling import events
 from tests.scheduling.harness import RECOVERY_THRESHOLD, Harness
 
@@ -99,6 +99,16 @@ def test_a_withdrawn_piece_is_asked_of_its_author_again_or_else_of_another_worke
     repeated_key, new_key = harness.list_assignees()
     assert repeated_key == authors[1] and new_key not in authors
     assert not harness.list_cancelled()
+
+
+def test_no_share_is_sent_to_a_worker_that_left_between_its_order_and_the_next_advance():
+    harness, authors = start_collected_cell()
+    harness.send_event(events.WorkerReported(authors[0], ShareLost("ja-0")))
+    harness.commands.clear()
+    harness.send_event(events.PiecesWithdrawn(harness.cell_ids[0], authors[:1]))
+    harness.send_event(events.WorkerLeft(authors[0]))
+    harness.advance()
+    assert authors[0] not in harness.list_recipients("ja-0")
 
 
 def test_a_spare_author_replaces_a_withdrawn_one():

@@ -73,7 +73,7 @@ class SegmentDispatcher:
         """Order each share for all its new recipients at once, so that they share one pass of the masks."""
         for share, workers in self._orders.items():
             for segment in share.segments[: self.waiting.get(share)]:
-                self._send_segment(share, segment, workers)
+                self._send_segment(share, segment, workers & share.holders.pending)
         self._orders.clear()
         for share in sorted(self.waiting, key=lambda share: share.size_class):
             for index in range(self.waiting[share], len(share.segments)):
