@@ -60,6 +60,7 @@ class Night(NamedTuple):
     data_path: str = "auto"
     uplink_bytes_per_second: float = math.inf
     shard_count: int = 24
+    shard_memory_bytes: int = 3328 << 20
     replaced_fraction: float = 0.0
     """Of the fleet: the oldest workers that new identities replace, evenly over the jobs."""
     is_dealing_coarse: bool = True
@@ -67,13 +68,26 @@ class Night(NamedTuple):
     """Larger tiles make a simulation faster, and its send windows coarser."""
     simulated_job_count: int | None = None
     """The run stops after this many jobs. The others are taken to end at the rate of its last third."""
+    disk_bytes: int = WORKER.disk_bytes
+    core_count: float = math.inf
+    """Of each coordinator's machine."""
+    shard_slowdown: float = 1.0
+    failover_at_s: float | None = None
+    """When the leader's machine is lost."""
 
     @property
     def settings(self):
         rates = build_coordinator_rates(self.link_factor * RAW_RATES.total)
         threshold = self.collusion_threshold or self.worker_count // 10
         return Settings(
-            threshold, self.shard_count, 3328 << 20, rates, self.data_path, self.uplink_bytes_per_second
+            threshold,
+            self.shard_count,
+            self.shard_memory_bytes,
+            rates,
+            self.data_path,
+            self.uplink_bytes_per_second,
+            self.core_count,
+            self.shard_slowdown,
         )
 
     def build_profile(self, slowdown, behavior):
@@ -81,6 +95,7 @@ class Night(NamedTuple):
             macs_per_second=self.thread_count * WORKER.macs_per_second / slowdown,
             thread_count=self.thread_count,
             behavior=behavior,
+            disk_bytes=self.disk_bytes,
             cpu_s_per_byte=slowdown * self.worker_cpu_s_per_gb / 1e9,
         )
 
@@ -90,6 +105,18 @@ MEASURED_RUN = Night(
 )
 MEASURED_S = 706
 """The real run of journal/share-waves.md."""
+SHARED_CORES = Night(
+    client_count=6,
+    has_local_clients=True,
+    link_factor=0.88,
+    worker_cpu_s_per_gb=5.0,
+    thread_count=2,
+    shard_memory_bytes=2816 << 20,
+    disk_bytes=11 * 10**9,
+    core_count=4,
+    shard_slowdown=1.5,
+)
+"""Six trusted machines of four cores, which also run the clients and the network's tunnel."""
 THIN_UPLINK = Night(
     5,
     4,
@@ -145,6 +172,10 @@ class NightRun:
             self._redraw_speeds()
         if night.loss_at_s is not None:
             cluster.clock.call_at(started_at + night.loss_at_s, self._remove_tenth)
+        if night.failover_at_s is not None:
+            cluster.clock.call_at(
+                started_at + night.failover_at_s, cluster.start_failover, 2.5, "coordinator-0"
+            )
         self._start_groups()
         with force_splits(night.splits), enlarge_tiles(night.tile_factor):
             count = night.simulated_job_count or night.cohort_count * night.model_count
@@ -247,7 +278,7 @@ def describe_night(night):
     core_count = cluster.used_mac_count / WORKER.macs_per_second / duration_s
     busy = {
         name: [getattr(link, name).busy_s / duration_s for link in cluster.links]
-        for name in LinkRates._fields
+        for name in (*LinkRates._fields, "cores")
     }
     return (
         f"{night.fleet}, {night.behavior}, {'; '.join(plans)}: "

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from privmm.coding.parameters import Layout, Partition
 from privmm.coordinator.control.jobs.holders import count_eligible_workers
 from privmm.planning.cost_model import LinkRates
-from privmm.planning.paths import DataPath
+from privmm.planning.paths import DIRECT_PATHS, DataPath
 from privmm.planning.planner import (
     BatchCode,
     Choice,
@@ -54,6 +54,10 @@ class Settings(NamedTuple):
     data_path: DataPath = "auto"
     uplink_bytes_per_second: float = math.inf
     """Each way, between all the coordinators and all the workers. The clients do not use it."""
+    core_count: float = math.inf
+    """Of each coordinator's machine. Its shards, its link's tunnel and its local clients share them."""
+    shard_slowdown: float = 1.0
+    """A shard's CPU time over that of the cost model."""
 
     @property
     def shard_rates(self) -> LinkRates | None:
@@ -98,7 +102,7 @@ class _ActiveJob:
 
 class SimulatedCluster:
     def __init__(self, settings: Settings, profiles: Sequence[SimulatedProfile], seed: int = 0) -> None:
-        self._settings, self.clock = settings, Clock(seed)
+        self.settings, self.clock = settings, Clock(seed)
         self.term = SimulatedTerm(self, 0)
         self.totals, self.used_mac_count, self.excluded_keys = Counters(), 0, set[str]()
         self.byte_counts = Counter[str]()
@@ -118,7 +122,7 @@ class SimulatedCluster:
         self.sharing_sets = SharingSetStore()
         self.privacy_checker = PrivacyChecker(self.sharing_sets)
         self.links = [
-            Link(self.clock, LinkRates(*(_PAYLOAD_FRACTION * rate for rate in rates)))
+            Link(self.clock, LinkRates(*(_PAYLOAD_FRACTION * rate for rate in rates)), settings.core_count)
             for rates in settings.coordinator_rates or [UNLIMITED_RATES]
         ]
         uplink_rate = settings.uplink_bytes_per_second
@@ -181,7 +185,7 @@ class SimulatedCluster:
         self.term = SimulatedTerm(self, epoch)
         for name, shard in self._running_shards.items():
             shard.end_epoch()
-            self.term.handle_event(events.ShardJoined(name, self._settings.shard_memory_bytes))
+            self.term.handle_event(events.ShardJoined(name, self.settings.shard_memory_bytes))
             for key in shard.sessions:
                 self.term.send_event(events.ShardLinkChanged(name, key, True))
         for worker in self.workers.values():
@@ -266,7 +270,7 @@ class SimulatedCluster:
                 self.clock.call_at(self.clock.now + COMMIT_LATENCY_S, self._finish_job, run_id)
 
     def replan_job(self, run: Run, responsive_count: int) -> None:
-        if responsive_count < get_min_recovery_threshold(*[self._settings.collusion_threshold] * 2):
+        if responsive_count < get_min_recovery_threshold(*[self.settings.collusion_threshold] * 2):
             return
         if (job := self.scheduler.window.jobs.get(run.run_id)) and job.spec.run == run:
             self.term.handle_event(events.StopJob(run.run_id))
@@ -293,7 +297,7 @@ class SimulatedCluster:
             self.clock.call_at(self.clock.now + COMMIT_LATENCY_S, self.term.send_event, events.StartJob(spec))
 
     def _plan_job(self, run_id: str) -> JobSpec:
-        active, settings, fleet = self._jobs[run_id], self._settings, self.scheduler.fleet
+        active, settings, fleet = self._jobs[run_id], self.settings, self.scheduler.fleet
         job, batch, keys = active.job, active.batch, set(fleet.list_keys(fleet.usable))
         min_eligible_count = (1.0 if active.worker_limit else _MIN_ELIGIBLE_FRACTION) * len(keys)
         holder_ids = {self.workers[key].holder_id for key in keys}
@@ -328,6 +332,7 @@ class SimulatedCluster:
             shard_rates=settings.shard_rates,
             peer_count=min(usable_count, len(self.scheduler.peer_roles.find_peers())),
             data_path=settings.data_path,
+            link_cpu_fraction=0.8 * (settings.core_count < math.inf),
         )
         sizes = MemorySizes(
             [worker.status.memory_bytes for worker in fleet.iterate_workers(fleet.usable)],
@@ -340,6 +345,7 @@ class SimulatedCluster:
                 job.shape[1],
                 PRIME_COUNT,
                 batch_code=batch_code,
+                batch_paths=batch.code.paths if batch.code else DIRECT_PATHS,
                 remaining_job_count=remaining_count,
                 previous=active.layout if active.finished_regions else None,
                 has_consumer=job.consumer_id is not None,
@@ -348,8 +354,8 @@ class SimulatedCluster:
             has_stalled=active.worker_limit is not None,
         )
         layout, position = choice.layout, self._queue.get_position(run_id)
-        if usable_count >= responsive_count and layout.code != batch_code:
-            batch.code = BatchCode(layout.code, responsive_count)
+        if usable_count >= responsive_count:
+            batch.code = BatchCode.from_choice(choice, responsive_count, batch.code)
         active.layout, active.worker_limit = layout, None
         a, b = (right, left) if layout.a.transposed else (left, right)
 

@@ -10,24 +10,34 @@ from privmm.testing.simulator.clock import Clock, Resource
 UNLIMITED_RATES = LinkRates(math.inf, math.inf, math.inf)
 _SLICE_BYTES = 4 << 20
 """A long transfer has this much in the network at a time, like a shard's send window."""
+_CLIENT_CPU_S_PER_BYTE = 4e-9
+LINK_CPU_S_PER_BYTE = 5.5e-9
+"""Of a tunnel on a machine's own cores, in either direction. See journal/peer-paths-trial.md."""
 
 
 class Link:
-    """A machine's link. Each direction has a limit, and so has their sum."""
+    """A machine's link and its cores. Each direction has a limit, and so has their sum."""
 
-    def __init__(self, clock: Clock, rates: LinkRates = UNLIMITED_RATES) -> None:
-        self._clock, self.rates = clock, rates
+    def __init__(
+        self, clock: Clock, rates: LinkRates = UNLIMITED_RATES, core_count: float = math.inf
+    ) -> None:
+        self._clock, self.rates, self._core_count = clock, rates, core_count
+        self.cores = Resource(clock)
         self.inbound, self.outbound, self.total = Resource(clock), Resource(clock), Resource(clock)
+
+    def reserve_cpu_time(self, cpu_s: float) -> float:
+        """Queue work on the machine's cores, and return when it ends."""
+        return self.cores.reserve_time(cpu_s / self._core_count)
 
     def receive_bytes(self, size_bytes: float) -> float:
         """Queue inbound bytes, and return when the last arrives."""
-        total_at = self.total.reserve_time(size_bytes / self.rates.total)
-        return max(total_at, self.inbound.reserve_time(size_bytes / self.rates.inbound))
+        return max(self._carry_bytes(size_bytes), self.inbound.reserve_time(size_bytes / self.rates.inbound))
 
     def send_bytes(self, size_bytes: float) -> float:
         """Queue outbound bytes, and return when the last leaves."""
-        total_at = self.total.reserve_time(size_bytes / self.rates.total)
-        return max(total_at, self.outbound.reserve_time(size_bytes / self.rates.outbound))
+        return max(
+            self._carry_bytes(size_bytes), self.outbound.reserve_time(size_bytes / self.rates.outbound)
+        )
 
     def start_transfer(
         self, size_bytes: float, receiver: "Link | None", on_done: Callable[[], object] = lambda: None
@@ -40,6 +50,23 @@ class Link:
         slice_bytes = min(size_bytes, _SLICE_BYTES)
         done_at = max(self.send_bytes(slice_bytes), receiver.receive_bytes(slice_bytes) if receiver else 0)
         self._clock.call_at(done_at, self.start_transfer, size_bytes - slice_bytes, receiver, on_done)
+
+    def _carry_bytes(self, size_bytes: float) -> float:
+        processed_at = self.reserve_cpu_time(size_bytes * LINK_CPU_S_PER_BYTE)
+        return max(processed_at, self.total.reserve_time(size_bytes / self.rates.total))
+
+
+class ShardProcessor(Resource):
+    """One process, which shares its machine's cores with the other shards and with the link."""
+
+    def __init__(self, clock: Clock, link: Link, slowdown: float) -> None:
+        super().__init__(clock)
+        self._link, self._slowdown = link, slowdown
+
+    def reserve_time(self, duration_s: float) -> float:
+        cpu_s = self._slowdown * duration_s
+        self.free_at = max(super().reserve_time(cpu_s), self._link.reserve_cpu_time(cpu_s))
+        return self.free_at
 
 
 class SimulatedClient:
@@ -64,4 +91,5 @@ class SimulatedClient:
             self._waiting_reads.append((sender, size_bytes, on_done))
         else:
             self._read_count += 1
+            self.link.reserve_cpu_time(size_bytes * _CLIENT_CPU_S_PER_BYTE)
             sender.start_transfer(0 if sender is self.link else size_bytes, self.link, finish_read)

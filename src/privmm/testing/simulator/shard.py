@@ -21,10 +21,10 @@ from privmm.protocol.messages import Offer
 from privmm.protocol.peer_messages import LeaseRequest, PeerEndpoint
 from privmm.protocol.specs import SegmentSpec
 from privmm.scheduling.events import Event
-from privmm.testing.simulator.clock import TIMER_RESOLUTION_S, Resource
+from privmm.testing.simulator.clock import TIMER_RESOLUTION_S
 from privmm.testing.simulator.collecting import SimulatedPieceReceiver
 from privmm.testing.simulator.distributor import SimulatedDistributor, SimulatedSession
-from privmm.testing.simulator.links import Link
+from privmm.testing.simulator.links import Link, ShardProcessor
 from privmm.testing.simulator.peers import fill_buffer
 from privmm.testing.simulator.worker import SimulatedWorker
 
@@ -38,7 +38,7 @@ _DIRECTORY_DELAY_S = 0.4
 class SimulatedShard:
     def __init__(self, cluster: "SimulatedCluster", name: str, link: Link, memory_bytes: int) -> None:
         self._cluster, self._clock, self.name, self.link = cluster, cluster.clock, name, link
-        self.processor = Resource(self._clock)
+        self.processor = ShardProcessor(self._clock, link, cluster.settings.shard_slowdown)
         self.message_s = S_PER_MESSAGE
         self.written_at = 0.0
         """When the processor ends its last write of a tile."""
