@@ -9,7 +9,7 @@ import functools
 import os
 import threading
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
@@ -183,15 +183,27 @@ def _multiply_blocks(
             _store_sum(target, out_row_stride, rows, columns, prime, sum_mode, total)
 
 
+def _split_work(block_count: int, depth: int, thread_count: int) -> Iterator[tuple[int, int, int]]:
+    """Yield each item's block and inner range. Items shrink towards the end, so that threads end together.
+
+    Long items keep the right operand's prefetches useful, and a thread needs the GIL only between items.
+    """
+    for block in range(block_count):
+        start = 0
+        while start < depth:
+            length = ((block_count - block) * depth - start) // (2 * thread_count)
+            stop = min(depth, start + max(1, length // BLOCK_DEPTH) * BLOCK_DEPTH)
+            yield block, start, stop
+            start = stop
+
+
 class _WorkQueue:
     """The items of one product, and the blocks of the result that threads have written."""
 
-    def __init__(self, multiply_blocks: Callable[..., None], block_count: int, depth: int) -> None:
-        self._multiply_blocks = multiply_blocks
-        ranges = [(start, min(depth, start + BLOCK_DEPTH)) for start in range(0, depth, BLOCK_DEPTH)]
-        self._items = deque((block, *bounds) for block in range(block_count) for bounds in ranges)
-        self._locks = [threading.Lock() for _ in range(block_count)]
-        self._sum_modes = [_WRITE_SUM] * block_count
+    def __init__(self, multiply_blocks: Callable[..., None], items: Iterable[tuple[int, int, int]]) -> None:
+        self._multiply_blocks, self._items = multiply_blocks, deque(items)
+        self._locks = {block: threading.Lock() for block, _, _ in self._items}
+        self._sum_modes = dict.fromkeys(self._locks, _WRITE_SUM)
 
     def run_items(self) -> None:
         """Take items until none is left."""
@@ -257,10 +269,8 @@ def multiply_stacked(
     if helper_count < 1:
         multiply_blocks(0, block_count, 0, depth, False, _WRITE_SUM, get_scratch_address())
         return
-    queue, executor = (
-        _WorkQueue(multiply_blocks, block_count, depth),
-        _get_executor(thread_count - 1, os.getpid()),
-    )
+    queue = _WorkQueue(multiply_blocks, _split_work(block_count, depth, helper_count + 1))
+    executor = _get_executor(thread_count - 1, os.getpid())
     futures = []
     try:
         for _ in range(helper_count):
