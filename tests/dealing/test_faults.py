@@ -1,11 +1,13 @@
 """Every recipient gets its tiles, whatever the dealers and the other recipients do."""
 
+import itertools
 import math
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from privmm.coordinator.shard.send_window import SendWindow
 from privmm.protocol import dealing_messages as messages
 from privmm.protocol.commands import CancelSegment
 from privmm.scheduling.events import PeerTrafficCounted
@@ -13,6 +15,17 @@ from tests.dealing.mesh import MASK_COUNT, SHARD, Mesh
 
 SMALL_MEMORY_BYTES = 800
 """Allows dealings of two tiles."""
+PAYLOAD_S = 3e-4
+
+
+@pytest.fixture(params=[False, True], ids=["small", "paced"])
+def is_paced(request, monkeypatch):
+    """If True, each payload waits for the send window, as those of a large segment do."""
+    if request.param:
+        delays_s = itertools.cycle([PAYLOAD_S, 0.0])
+        monkeypatch.setattr("privmm.coordinator.shard.distributor_state.SMALL_FRAME_BYTES", 0)
+        monkeypatch.setattr(SendWindow, "poll", lambda *_: next(delays_s))
+    return request.param
 
 
 def flip_bit(payload):
@@ -30,7 +43,7 @@ def count_pulls(worker):
 
 
 @pytest.mark.parametrize("memory_bytes", [1, SMALL_MEMORY_BYTES, 1 << 24])
-def test_honest_dealers_send_no_spare_subshare_within_their_memory(memory_bytes):
+def test_honest_dealers_send_no_spare_subshare_within_their_memory(memory_bytes, is_paced):
     mesh, held_sizes = Mesh(), []
     mesh.order_share(dealer_memory_bytes=memory_bytes)
     dealings = mesh.workers[0].dealer.dealings.values()
@@ -155,7 +168,7 @@ def test_later_dealings_do_not_hide_that_too_many_dealers_are_silent():
 
 @pytest.mark.parametrize(("lost_count", "is_direct"), [(4, False), (5, True)])
 @pytest.mark.parametrize("is_sealed", [False, True])
-def test_dealers_may_be_lost_at_any_time(lost_count, is_direct, is_sealed):
+def test_dealers_may_be_lost_at_any_time(lost_count, is_direct, is_sealed, is_paced):
     mesh = Mesh()
     mesh.order_share()
     mesh.run_until_sealed() if is_sealed else mesh.run_until(
@@ -169,7 +182,7 @@ def test_dealers_may_be_lost_at_any_time(lost_count, is_direct, is_sealed):
 
 
 @pytest.mark.parametrize(("frozen_count", "max_duration_s"), [(2, 0.3), (3, 3.0)])
-def test_dealers_that_read_nothing_delay_one_dealing_at_most(frozen_count, max_duration_s):
+def test_dealers_that_read_nothing_delay_one_dealing_at_most(frozen_count, max_duration_s, is_paced):
     mesh = Mesh()
     for worker in mesh.workers[:frozen_count]:
         worker.is_writable, worker.shard_latency_s = False, 1000
@@ -183,6 +196,35 @@ def test_dealers_that_read_nothing_delay_one_dealing_at_most(frozen_count, max_d
     mesh.check_tiles(mesh.workers[frozen_count:])
 
 
+@pytest.mark.parametrize("is_paced", [True], indirect=True)
+def test_the_link_never_waits_for_the_encoder_within_a_dealing(is_paced):
+    mesh = Mesh()
+    mesh.order_share()
+    mesh.run_until(lambda: mesh.workers[0].list_received(messages.DealerTile))
+    started_at, payload_count = mesh.clock.now, mesh.sharing.tile_count * len(mesh.workers)
+    assert mesh.run_until_sealed().sealed_at - started_at < payload_count * PAYLOAD_S
+
+
+@pytest.mark.parametrize("step_count", range(10, 200, 9))
+def test_a_dealing_that_loses_dealers_sends_no_stale_payload(step_count, is_paced):
+    """Two dealers fall behind, and three more leave. The share is ordered again at once."""
+    mesh, steps = Mesh(), iter(range(step_count, -1, -1))
+    mesh.order_share()
+    mesh.run_until(lambda: not next(steps))
+    for worker in mesh.workers[:2]:
+        worker.is_writable, worker.buffered_bytes = False, 1 << 30
+    for worker in mesh.workers[2:5]:
+        mesh.remove_worker(worker)
+    for _ in range(10):
+        mesh.clock.run_until(lambda: False, 0.002)
+        mesh.order_share(mesh.workers[5:], slice_count=8)
+    for worker in mesh.workers[:2]:
+        worker.is_writable = True
+        mesh.state.resume_session(worker)
+    mesh.run_until_idle()
+    mesh.check_tiles(mesh.workers[:2] + mesh.workers[5:])
+
+
 def test_a_pull_that_overtakes_the_dealers_tiles_is_served():
     mesh = Mesh()
     for worker in mesh.workers[:6]:
@@ -192,7 +234,7 @@ def test_a_pull_that_overtakes_the_dealers_tiles_is_served():
     mesh.check_tiles()
 
 
-def test_a_recipient_that_joins_a_transfer_gets_the_earlier_tiles_from_a_second_cycle():
+def test_a_recipient_that_joins_a_transfer_gets_the_earlier_tiles_from_a_second_cycle(is_paced):
     mesh = Mesh()
     mesh.order_share(mesh.workers[:6], dealer_memory_bytes=SMALL_MEMORY_BYTES)
     mesh.run_until_sealed()
@@ -254,7 +296,7 @@ def test_a_dealer_serves_a_backpressured_recipient_once_it_resumes():
 
 @pytest.mark.parametrize("step_count", range(0, 400, 37))
 @pytest.mark.parametrize("cause", ["segment", "epoch", "set"])
-def test_a_cancellation_at_any_time_frees_everything(cause, step_count):
+def test_a_cancellation_at_any_time_frees_everything(cause, step_count, is_paced):
     mesh, steps = Mesh(), iter(range(step_count, -1, -1))
     mesh.order_share(dealer_memory_bytes=SMALL_MEMORY_BYTES)
     mesh.run_until(lambda: not next(steps))

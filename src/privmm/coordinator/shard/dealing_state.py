@@ -81,7 +81,7 @@ class DealingState:
         return True
 
     def finish_tile(self, dealing: Dealing) -> None:
-        """All payloads of the tile have been sent."""
+        """All payloads of the earlier tiles have been sent, and those of this one if it is the last."""
         dealing.deadline = self._actions.get_time() + _get_timeout(dealing.transfer, _DEALER_TIMEOUT_S)
         if len(dealing.macs) == len(dealing.positions):
             self._seal_dealing(dealing.transfer, dealing)
@@ -180,6 +180,7 @@ class DealingState:
         del self.dealings[dealing.id]
         if dealing.transfer.dealing is dealing:
             dealing.transfer.dealing = None
+            dealing.transfer.payloads.clear()
         for dealer in dealing.dealers:
             dealer.send_message(messages.CloseDealing(dealing.id))
         self._report_traffic(dealing)

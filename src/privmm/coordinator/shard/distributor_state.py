@@ -14,7 +14,7 @@ import itertools
 import math
 import random
 from collections import deque
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
 
 from msgspec.structs import replace
@@ -165,8 +165,7 @@ class DistributorState:
                 if transfer.dealing:
                     result, macs = result
                     transfer.dealing.macs.append(macs)
-                transfer.payloads.extend(zip(transfer.groups.popleft(), result, strict=True))
-                return self._queue_payloads(transfer)
+                return self._queue_payloads(transfer, zip(transfer.groups.popleft(), result, strict=True))
             case LoadSegment():
                 self._set_segment(transfer, *result)
             case OpenSource():
@@ -350,16 +349,23 @@ class DistributorState:
             self._advance_transfer(transfer)  # First, so that it keeps its encoder from a later transfer.
             self._assign_encoders()
 
-    def _queue_payloads(self, transfer: Transfer) -> None:
+    def _queue_payloads(self, transfer: Transfer, payloads: Iterable[tuple[Recipient, Any]]) -> None:
         transfer.phase = Wait.SEND_WINDOW
-        if transfer.is_small:
-            while transfer.payloads:
-                self._send_payload(transfer, *transfer.payloads.popleft())
-            self._encode_next_group(transfer)
-        else:
+        transfer.payloads.extend(payloads)
+        while transfer.is_small and transfer.payloads:
+            self._send_payload(transfer, *transfer.payloads.popleft())
+        if transfer.payloads and transfer not in self._send_queue:
             self._send_queue.append(transfer)
             if len(self._send_queue) == 1:  # Otherwise a timer is set.
                 self._fill_window()
+        self._resume_encoding(transfer)
+
+    def _resume_encoding(self, transfer: Transfer) -> None:
+        """A dealing encodes its next tile while the last one leaves. It is sealed once all have left."""
+        dealing = transfer.dealing
+        max_count = len(dealing.dealers) if dealing and len(dealing.macs) < len(dealing.positions) else 0
+        if transfer.phase is Wait.SEND_WINDOW and len(transfer.payloads) <= max_count:
+            self._encode_next_group(transfer)
 
     def _fill_window(self) -> None:
         """Send a payload of each queued transfer in turn, until the window is full."""
@@ -367,20 +373,21 @@ class DistributorState:
             now = self._actions.get_time()
             if delay_s := self._window.poll(now):
                 return self._actions.call_later(delay_s, self._fill_window)
-            transfer = self._send_queue.popleft()
-            session, payload = transfer.payloads.popleft()
-            self._window.add_tile(session, payload.nbytes, now)
-            self._send_payload(transfer, session, payload)
+            if (transfer := self._send_queue.popleft()).payloads:  # A closed dealing has none.
+                session, payload = transfer.payloads.popleft()
+                self._window.add_tile(session, payload.nbytes, now)
+                self._send_payload(transfer, session, payload)
             if transfer.payloads:
                 self._send_queue.append(transfer)
-            else:
-                self._encode_next_group(transfer)
+            self._resume_encoding(transfer)
 
     def _send_payload(self, transfer: Transfer, session: Recipient, payload: Any) -> None:
         if not transfer.gate.admits_session(session, self._actions.get_wall_time()):
             return
         is_rate_lower_bound = payload.nbytes >= _MIN_PACED_BYTES and not session.get_bytes_in_transit()
         if dealing := transfer.dealing:
+            if session not in dealing.dealers:
+                return
             session.send_payload(DealerTile(dealing.id, is_rate_lower_bound), payload)
             dealing.counters.sent_bytes += payload.nbytes
         else:
