@@ -188,10 +188,14 @@ def decode_frame(
     # Each word ends with its item and starts in the previous item or the header. The shift drops those
     # bytes and extends the sign.
     words = np.ndarray(shape, dtype, frame, HEADER.size - padding, (shape[1] * item_size, item_size))[region]
-    if padding:
-        shifted: IntegerMatrix = np.right_shift(words, 8 * padding, out=out)
-        return shifted
-    if out is None:
+    if out is None and not padding:
         return words
-    np.copyto(out, words)
+    out = np.empty(words.shape, dtype) if out is None else out
+    # A shift of the unaligned words is not vectorized, and takes twice as long as a copy and a cached shift.
+    block_rows = max(1, _BLOCK_BYTES // max(1, words.shape[1] * out.itemsize))
+    for start in range(0, len(words), block_rows):
+        block = out[start : start + block_rows]
+        np.copyto(block, words[start : start + block_rows])
+        if padding:
+            block >>= 8 * padding
     return out

@@ -1,7 +1,7 @@
 """Moves chunks to and from the coordinators' data ports. Clients use it, so it must not import Numba."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import aiohttp
 import msgspec
@@ -81,7 +81,13 @@ class ChunkTransfer:
         self.router.set_coordinators(coordinators)
 
     async def upload_chunk(
-        self, owner_id: str, values: IntegerMatrix, row_start: int, column_start: int, value_bits: int
+        self,
+        owner_id: str,
+        values: IntegerMatrix,
+        row_start: int,
+        column_start: int,
+        value_bits: int,
+        preferred_hosts: Collection[str] = (),
     ) -> ChunkReceipt:
         """Store `values`, of at most `get_chunk_shape`, durably through any coordinator."""
         create_chunk_id(owner_id)  # Validates owner_id before it becomes part of a URL.
@@ -104,8 +110,9 @@ class ChunkTransfer:
                     ) as reply:
                         return msgspec.json.decode(await reply.read(), type=ChunkReceipt)
 
-            preferred = [name for name, peer in self.router.peers.items() if not peer.record.is_retiring]
-            candidates = self._order_candidates("PUT", preferred, frame.size)
+            records = [peer.record for peer in self.router.peers.values() if not peer.record.is_retiring]
+            records = [record for record in records if record.endpoint.host in preferred_hosts] or records
+            candidates = self._order_candidates("PUT", [record.name for record in records], frame.size)
             receipts = await self.router.run_hedged("upload a chunk", candidates, upload)
         return receipts.popitem()[1]
 

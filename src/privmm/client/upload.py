@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Future
 from typing import Any, Self
 
@@ -34,29 +34,17 @@ MAX_PENDING_CHUNK_COUNT = 16
 RENEWAL_PERIOD_S = UPLOAD_LIFETIME_S / 60
 
 
-class Upload:
-    """Leaving the context without `commit` abandons the chunks."""
+class ChunkSender:
+    """Sends chunks to an open upload, which may be another client's."""
 
-    def __init__(self, connection: Connection, value_bits: int, name: str | None, overwrite: bool) -> None:
-        self._connection = connection
-        self._transport = connection.transport
-        self._value_bits = value_bits
-        self._request = UploadRequest(None if name is None else check_name("name", name), overwrite)
+    def __init__(
+        self, connection: Connection, upload_id: str, value_bits: int, preferred_hosts: Collection[str]
+    ) -> None:
+        self.id = upload_id
+        self._connection, self._transport = connection, connection.transport
+        self._value_bits, self._preferred_hosts = value_bits, preferred_hosts
         self._pending: deque[Future[ChunkReceipt]] = deque()
         self._receipts: list[ChunkReceipt] = []
-        self._is_committed = False
-
-    def __enter__(self) -> Self:
-        self._id = self._connection.run(self._create())
-        self._renewal = self._connection.start(self._renew_periodically())
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        self._renewal.cancel()
-        for future in self._pending:
-            future.cancel()
-        if not self._is_committed:
-            self._connection.try_delete([create_path("uploads", self._id)])
 
     @property
     def stored_row_count(self) -> int:
@@ -69,35 +57,71 @@ class Upload:
             self._collect_receipt()
         transfer = self._transport.retry_transfer(
             lambda: self._transport.chunks.upload_chunk(
-                self._id, values, row_start, column_start, self._value_bits
+                self.id, values, row_start, column_start, self._value_bits, self._preferred_hosts
             )
         )
         self._pending.append(self._connection.start(transfer))
 
-    def commit(self, shape: tuple[int, int], labels: Labels, **fields: Any) -> Matrix:
-        """Wait for every chunk, and create the matrix. `fields` are those of CommitRequest."""
-        label_chunks = self._connection.run(write_labels(self._transport, self._id, labels))
+    def wait_for_receipts(self) -> list[ChunkReceipt]:
         while self._pending:
             self._collect_receipt()
+        return self._receipts
+
+    def _collect_receipt(self) -> None:
+        self._receipts.append(self._connection.wait(self._pending.popleft()))
+
+
+class Upload(ChunkSender):
+    """Leaving the context without `commit` abandons the chunks."""
+
+    def __init__(
+        self,
+        connection: Connection,
+        value_bits: int,
+        name: str | None,
+        overwrite: bool,
+        preferred_hosts: Collection[str] = (),
+    ) -> None:
+        super().__init__(connection, "", value_bits, preferred_hosts)
+        self._request = UploadRequest(None if name is None else check_name("name", name), overwrite)
+        self._is_committed = False
+
+    def __enter__(self) -> Self:
+        self.id = self._connection.run(self._create())
+        self._renewal = self._connection.start(self._renew_periodically())
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._renewal.cancel()
+        for future in self._pending:
+            future.cancel()
+        if not self._is_committed:
+            self._connection.try_delete([create_path("uploads", self.id)])
+
+    def add_receipts(self, receipts: Collection[ChunkReceipt]) -> None:
+        """Include the chunks that another client has sent."""
+        self._receipts += receipts
+
+    def commit(self, shape: tuple[int, int], labels: Labels, **fields: Any) -> Matrix:
+        """Wait for every chunk, and create the matrix. `fields` are those of CommitRequest."""
+        label_chunks = self._connection.run(write_labels(self._transport, self.id, labels))
+        receipts = sorted(self.wait_for_receipts(), key=lambda item: (item.chunk.rows, item.chunk.columns))
         request = CommitRequest(
             name=self._request.name,
             overwrite=self._request.overwrite,
             shape=shape,
             value_bits=self._value_bits,
-            chunks=tuple(receipt.chunk for receipt in self._receipts),
-            statistics=combine_statistics(self._receipts),
-            receipts=tuple(self._receipts),
+            chunks=tuple(receipt.chunk for receipt in receipts),
+            statistics=combine_statistics(receipts),
+            receipts=tuple(receipts),
             label_chunks=label_chunks,
             row_labels=compute_digest(labels.row_ids),
             column_labels=compute_digest(labels.column_names),
             **fields,
         )
-        matrix = self._connection.request("POST", create_path("uploads", self._id, "commit"), Matrix, request)
+        matrix = self._connection.request("POST", create_path("uploads", self.id, "commit"), Matrix, request)
         self._is_committed = True
         return matrix
-
-    def _collect_receipt(self) -> None:
-        self._receipts.append(self._connection.wait(self._pending.popleft()))
 
     async def _create(self) -> str:
         reply: UploadReply = await self._transport.request(
@@ -110,7 +134,7 @@ class Upload:
         while True:
             await asyncio.sleep(RENEWAL_PERIOD_S)
             try:
-                await self._transport.request("POST", create_path("uploads", self._id, "renew"), None)
+                await self._transport.request("POST", create_path("uploads", self.id, "renew"), None)
                 await self._transport.refresh_coordinators()
             except ClusterUnavailableError:
                 continue
@@ -162,12 +186,13 @@ def upload_source(
     overwrite: bool = False,
     public: bool = False,
     ttl_s: float | None = None,
+    preferred_hosts: Collection[str] = (),
     check_source: Callable[[], None] = lambda: None,
 ) -> Matrix:
     """`check_source` is called after the last read, and prevents the commit if it raises."""
     column_count = source.column_count
     height, width = choose_chunk_shape(source.row_count, column_count, source.value_bits, MAX_BLOCK_BYTES)
-    with Upload(connection, source.value_bits, name, overwrite) as upload:
+    with Upload(connection, source.value_bits, name, overwrite, preferred_hosts) as upload:
         row_count, first_blocks = 0, []
         for block in source.iterate_blocks(height):
             check_matrix_size((row_count + len(block), column_count), (height, width))

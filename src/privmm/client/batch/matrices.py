@@ -20,7 +20,7 @@ from privmm.client.core import CoreClient
 from privmm.client.formats.names import format_names
 from privmm.client.labels import describe_lost_ids
 from privmm.client.scoring.preparation import Preparer
-from privmm.client.upload import upload_source
+from privmm.client.upload import UploadSource, upload_source
 from privmm.errors import InvalidInputError
 from privmm.protocol.batch_api import replace_unprintable
 
@@ -165,9 +165,16 @@ class BatchMatrices:
         # A killed run's commit may have arrived after this run listed the matrices.
         return self._upload_input(slot, name, overwrite=True)
 
+    def _open_slot(self, slot: Slot) -> contextlib.AbstractContextManager[UploadSource]:
+        return open_input(self.preparer, slot.item, self._features_by_variant[slot.variant])
+
+    def _choose_hosts(self, item: Input) -> list[str]:
+        """Return the coordinators that get the first copy. The default spreads it over all of them."""
+        return []
+
     def _upload_input(self, slot: Slot, name: str, overwrite: bool) -> Matrix:
         item = slot.item
-        with open_input(self.preparer, item, self._features_by_variant[slot.variant]) as source:
+        with self._open_slot(slot) as source:
             matrix = upload_source(
                 self._client._connection,
                 source,
@@ -175,6 +182,7 @@ class BatchMatrices:
                 overwrite=overwrite,
                 public=item.options["public"],
                 ttl_s=LIFETIME_S,
+                preferred_hosts=self._choose_hosts(item),
                 check_source=item.verify_key,
             )
         self.uploaded_sizes.append(get_stored_size(matrix))

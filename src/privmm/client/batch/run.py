@@ -10,6 +10,7 @@ from contextlib import AbstractContextManager
 from privmm.client.batch.budget import choose_result_limit, get_free_bytes, get_result_size
 from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.delivery import Delivery
+from privmm.client.batch.joint_upload import POLL_PERIOD_S
 from privmm.client.batch.ledger import Ledger, open_ledger
 from privmm.client.batch.link_checks import find_link_refusals
 from privmm.client.batch.local_costs import measure_blas_speed
@@ -20,7 +21,7 @@ from privmm.client.batch.packs import pack_products
 from privmm.client.batch.plan import BatchPlan, Product, count_products_per_job
 from privmm.client.batch.reporting import PartReporter
 from privmm.client.batch.runner import BatchRunner
-from privmm.client.batch.shared_matrices import POLL_PERIOD_S, SharedMatrices, delete_shared_matrices
+from privmm.client.batch.shared_matrices import SharedMatrices, delete_shared_matrices
 from privmm.client.batch.spool import TextFormatter, recover_spooled_products
 from privmm.client.batch.summary import BatchSummary, CpuMeter
 from privmm.client.batch.write_lease import ConcurrentRunError, TakeoverError

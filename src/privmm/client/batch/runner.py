@@ -242,8 +242,10 @@ class BatchRunner:
         try:
             # Weights go first: if all are invalid, as without fractional_bits, no large upload is wasted.
             store_all(weights for _, weights in pairs)
-            if self._plan.part_count > 1:
-                end_turn()  # Another part may be uploading this group, and this one can upload the next.
+            # Another part may upload this group, and this one the next. But all jobs wait for the first.
+            is_first = any(features.item in self._plan.groups[0].features for features, _ in pairs[:1])
+            if self._plan.part_count > 1 and not is_first:
+                end_turn()
             store_all(features for features, weights in pairs if not matrices.get_error(weights))
         finally:
             uploads.shutdown(wait=False, cancel_futures=True)

@@ -4,23 +4,27 @@ A shared matrix is named by a digest of its input's content, so a part uses anot
 copy is the same. The reports of the parts only save work: a part uploads again whatever it finds missing.
 """
 
+import contextlib
 import re
 import threading
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 
 from privmm.chunks.manifests import Matrix
-from privmm.client.batch.inputs import Input, compute_key
+from privmm.client.batch.inputs import FileInput, Input, compute_key
+from privmm.client.batch.joint_upload import POLL_PERIOD_S, JointUpload
 from privmm.client.batch.ledger import Ledger
+from privmm.client.batch.local_hosts import list_local_hosts
 from privmm.client.batch.matrices import BatchMatrices, Slot, create_name, get_stored_size
 from privmm.client.batch.plan import BatchPlan
 from privmm.client.batch.reporting import PartReporter
 from privmm.client.core import CoreClient
+from privmm.client.formats.suffixes import get_suffix
 from privmm.client.scoring.preparation import Preparer
 from privmm.errors import InvalidInputError
 from privmm.protocol.batch_api import BatchStatus, PartStatus
 
-POLL_PERIOD_S = 0.25
+MIN_JOINT_UPLOAD_BYTES = 1 << 30
 TAKEOVER_DELAY_S = 2.0
 """How long the part that is assigned an upload has to claim it, once another part needs the matrix."""
 _END_INDEX = 2**62
@@ -56,6 +60,8 @@ class SharedMatrices(BatchMatrices):
         self._unfinished_groups = set(range(len(plan.groups)))
         self._claimed_keys: set[str] = set()
         self._lock = threading.Lock()
+        connection = client._connection
+        self._local_hosts = connection.run(list_local_hosts(connection.transport.get_hosts()))
 
     def wait_for_window(self, group_index: int) -> None:
         window = self._plan.window
@@ -81,23 +87,50 @@ class SharedMatrices(BatchMatrices):
         if (item := slot.item) not in self._uploaders:
             return super()._obtain_matrix(slot)
         key = compute_key(item.name, slot.variant, item.key)
-        name = create_name(self._prefix, item.name, f"{key}-{self._group_indexes[item]}")
+        name, joint_upload = self._create_shared_name(item, key), self._create_joint_upload(slot, key)
         takeover_at = time.monotonic() + TAKEOVER_DELAY_S
         while (matrix := self._client.find_matrix(name)) is None:
             if not self._is_left_to_other_part(item, key, time.monotonic() < takeover_at):
                 try:
-                    if self._claim_upload(key):
-                        return self._client.find_matrix(name) or self._upload_input(
-                            slot, name, overwrite=False
-                        )
+                    with self._claim_upload(key) as is_granted:
+                        if is_granted and not self._client.find_matrix(name):
+                            if joint_upload:
+                                return joint_upload.upload_matrix(name)
+                            return self._upload_input(slot, name, overwrite=False)
                 except InvalidInputError:
                     if self._client.find_matrix(name) is None:
                         raise
-                finally:
-                    self._set_claim(key, False)
+            elif joint_upload:
+                joint_upload.send_invited_slice()
             time.sleep(POLL_PERIOD_S)
         item.verify_key()  # Otherwise the key may be that of other content.
         return matrix
+
+    def _create_shared_name(self, item: Input, key: str) -> str:
+        return create_name(self._prefix, item.name, f"{key}-{self._group_indexes[item]}")
+
+    def _choose_hosts(self, item: Input) -> list[str]:
+        """The parts' weights fill their local disks evenly. A whole cohort would not."""
+        return self._local_hosts if item.side == "weights" else []
+
+    def _create_joint_upload(self, slot: Slot, key: str) -> JointUpload | None:
+        """Every part reads all rows, which pays only while they are idle, and if a read decodes nothing."""
+        item = slot.item
+        is_raw = not isinstance(item, FileInput) or get_suffix(item.source) == ".npy"
+        is_large = (item.size_bytes or 0) >= MIN_JOINT_UPLOAD_BYTES
+        if self._group_indexes[item] or not (is_raw and is_large) or self.preparer.is_active:
+            return None
+        return JointUpload(
+            client=self._client,
+            item=item,
+            part=self._plan.options.part,
+            local_hosts=self._local_hosts,
+            open_source=lambda: self._open_slot(slot),
+            create_name=lambda *fields: self._create_shared_name(item, compute_key(key, *fields)),
+            claim_upload=self._claim_upload,
+            list_running_parts=self._list_running_parts,
+            uploaded_sizes=self.uploaded_sizes,
+        )
 
     def _list_running_parts(self) -> list[PartStatus]:
         parts = self._client.get_batch_status(self._ledger.batch_id).parts
@@ -114,10 +147,15 @@ class SharedMatrices(BatchMatrices):
                 return True
         return False
 
-    def _claim_upload(self, key: str) -> bool:
+    @contextlib.contextmanager
+    def _claim_upload(self, key: str) -> Iterator[bool]:
+        """Yield whether the cluster has granted the claim."""
         self._set_claim(key, True)
-        parts = self._reporter.send_report().parts
-        return any(key in part.progress.claimed_keys for part in parts if part.index == self._plan.part_index)
+        try:
+            parts, index = self._reporter.send_report().parts, self._plan.part_index
+            yield any(key in part.progress.claimed_keys for part in parts if part.index == index)
+        finally:
+            self._set_claim(key, False)
 
     def _set_claim(self, key: str, is_claimed: bool) -> None:
         with self._lock:

@@ -1,0 +1,81 @@
+"""The first cohort of a batch, which its parts upload together."""
+
+import threading
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from privmm.client.batch import joint_upload, shared_matrices
+from privmm.client.upload import ChunkSender
+from tests.waiting import wait_until
+
+GENERATOR = np.random.default_rng(0)
+COHORT = GENERATOR.integers(-99, 99, (70, 10), np.int16)
+WEIGHTS = {f"w{index}": GENERATOR.integers(-99, 99, (10, 2), np.int16) for index in range(3)}
+
+
+@pytest.fixture
+def sent_chunks(monkeypatch):
+    """Counts the cohort's chunks of each part. It has 7 row blocks of 2 chunks."""
+    monkeypatch.setattr(shared_matrices, "MIN_JOINT_UPLOAD_BYTES", 1)
+    monkeypatch.setattr(joint_upload, "choose_chunk_shape", lambda *arguments: (10, 5))
+    counts, send_chunk = Counter(), ChunkSender.send_chunk
+    upload_matrix, add_slice = joint_upload.JointUpload.upload_matrix, joint_upload.JointUpload._add_slice
+    answered = {index: threading.Event() for index in range(3)}
+    send_slices = joint_upload.JointUpload._send_slices
+
+    def count_chunk(sender, values, *arguments):
+        counts[sender._connection] += values.shape == (10, 5)
+        send_chunk(sender, values, *arguments)
+
+    def upload_once_all_run(upload, name):
+        wait_until(lambda: len(upload.list_running_parts()) == 3)
+        return upload_matrix(upload, name)
+
+    def record_answer(upload, *arguments):
+        answered[upload.part[0]].set()
+        return send_slices(upload, *arguments)
+
+    def add_answered_slice(upload, opened, index):
+        assert answered[index].wait(60)
+        return add_slice(upload, opened, index)
+
+    monkeypatch.setattr(ChunkSender, "send_chunk", count_chunk)
+    monkeypatch.setattr(joint_upload.JointUpload, "upload_matrix", upload_once_all_run)
+    monkeypatch.setattr(joint_upload.JointUpload, "_send_slices", record_answer)
+    monkeypatch.setattr(joint_upload.JointUpload, "_add_slice", add_answered_slice)
+    return counts
+
+
+def start_parts(client, name):
+    def check_product(product, blocks):
+        expected = COHORT.astype(np.int64) @ WEIGHTS[product.weights]
+        np.testing.assert_array_equal(np.concatenate(list(blocks)), expected)
+
+    options = {"consumer": check_product, "batch_id": name}
+    with ThreadPoolExecutor(3) as executor:
+        return [
+            executor.submit(client.run_batch, {"a": COHORT}, WEIGHTS, part=(index, 3), **options)
+            for index in range(3)
+        ]
+
+
+def test_each_part_sends_one_slice(client, sent_chunks):
+    assert [future.result().computed_count for future in start_parts(client, "slices")] == [1, 1, 1]
+    assert sorted((+sent_chunks).values()) == [4, 4, 6] and client.list_matrices() == []
+
+
+def test_slices_of_parts_that_fail_are_sent_by_the_inviting_part(client, sent_chunks, monkeypatch):
+    write_message = joint_upload.JointUpload._write_message
+
+    def fail_before_receipts(upload, name, message):
+        if isinstance(message, list):
+            raise ZeroDivisionError
+        write_message(upload, name, message)
+
+    monkeypatch.setattr(joint_upload.JointUpload, "_write_message", fail_before_receipts)
+    futures = start_parts(client, "failures")
+    assert [future.result().computed_count for future in futures if not future.exception()] == [1]
+    assert max(sent_chunks.values()) == 14
