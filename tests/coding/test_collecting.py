@@ -63,8 +63,8 @@ def test_resampling_replaces_each_invalid_candidate_by_the_next_valid_spare():
     resample_rows(row[None], count, spare_count, prime_index)
     residues = unpack_part(row[: get_packed_size(count)], prime_index, count)
     assert np.array_equal(residues + PRIMES[prime_index] // 2, codes[:count])
-    with pytest.raises(ValueError, match="spare_count=4"):
-        resample_rows(np.full((1, get_random_row_size(1, 4)), 0xFF, np.uint8), 1, 4, 0)
+    with pytest.raises(ValueError, match="spare_count=32"):
+        resample_rows(np.full((1, get_random_row_size(1, 32)), 0xFF, np.uint8), 1, 32, 0)
 
 
 def test_padded_zeros_are_uniform_and_differ_by_key_prime_and_range():

@@ -1,22 +1,30 @@
 """Arithmetic on packed rows of one prime, as the parts of pieces travel between workers."""
 
 from collections.abc import Sequence
+from contextlib import nullcontext
 
 import numpy as np
-from llvmlite import ir
 
 from privmm.field.copying import load_int64
 from privmm.field.jit import Kernel, get_address, get_scratch_address, get_workspace
 from privmm.field.microkernel import LEFT_STRIDE
-from privmm.field.packing import BLOCK_LENGTH, BLOCK_SIZE, load_block, pack_row, unpack_range
+from privmm.field.packing import (
+    BLOCK_LENGTH,
+    BLOCK_SIZE,
+    CODE_MASK,
+    load_block,
+    pack_row,
+    store_block,
+    unpack_range,
+)
 from privmm.field.panels import BLOCK_DEPTH
 from privmm.field.primes import PRIMES, Bytes, Residues, get_packed_size
 from privmm.field.recovery import RANGE_LENGTH, RESIDUES_STRIDE, multiply_range, prepare_left
-from privmm.field.simd import INT16, INT32, INT64, VECTOR_SIZE, Value, define_intrinsic, emit_if
+from privmm.field.simd import INT16X32, VECTOR_SIZE, Value, Variable, define_intrinsic, emit_if, emit_loop
+from privmm.field.tuning import CPU_FEATURES
 
-_INT128 = ir.IntType(BLOCK_LENGTH)
-_LOW_CODE_COUNT = 96
-"""Of a block: the codes that lie in the low 12 bits of its words."""
+_LANE_COUNT = INT16X32.count
+_HAS_EXPAND = "+avx512vbmi2" in CPU_FEATURES
 
 
 def _check_rows(name: str, rows: Bytes, size_bytes: int) -> None:
@@ -104,25 +112,27 @@ class RowCombiner:
 
 
 @define_intrinsic
-def _find_invalid_code(block: Value, prime: Value) -> Value:
-    """Return the index of the block's first code that is not below `prime`, or BLOCK_LENGTH."""
-    mask = prime.build_value(0, _INT128)
-    for index, codes in enumerate(load_block(block)):
-        lanes = codes.compare(">=", prime).reinterpret(INT32).convert(_INT128) & 0xFFFFFFFF
-        mask |= lanes << 32 * index
-    return mask.call("llvm.cttz.i128", _INT128, mask.node, ir.IntType(1)(0)).convert(INT64)
+def _filter_spares(target: Value, source: Value, count: Value, prime: Value) -> Value:
+    """Copy the codes of `count` words that are below `prime`, and return the address after the last one."""
+    stop = Variable(target)
+    with emit_loop(count / _LANE_COUNT) as index:
+        codes = (source + index * VECTOR_SIZE).load(INT16X32) & CODE_MASK
+        stop.value += stop.value.store_compressed(codes, codes.compare("<", prime)) * 2
+    return stop.value
 
 
 @define_intrinsic
-def _store_code(block: Value, index: Value, bits: Value) -> None:
-    """Set code `index` of a block to the low 12 of `bits`."""
-    with emit_if(index.compare("<", _LOW_CODE_COUNT)):
-        word = block + index * 2
-        word.store(word.load(INT16) & -0x1000 | bits & 0xFFF)
-    with emit_if(index.compare(">=", _LOW_CODE_COUNT)):
-        for nibble in range(3):
-            word = block + (index - _LOW_CODE_COUNT) * 2 + VECTOR_SIZE * nibble
-            word.store(word.load(INT16) & 0xFFF | bits >> 4 * nibble << 12)
+def _resample_block(block: Value, spares: Value, prime: Value) -> Value:
+    """Replace the invalid codes by those at `spares`, in order. Return the address of the next spare."""
+    spare, vectors = Variable(spares), [Variable(codes) for codes in load_block(block)]
+    for codes in vectors:
+        is_invalid = codes.value.compare(">=", prime)
+        # With VBMI2 the load is one instruction, which costs less than the branch's mispredictions.
+        with nullcontext() if _HAS_EXPAND else emit_if(is_invalid.count_true_lanes().compare(">", 0)):
+            codes.value = spare.value.load_expanded(codes.value, is_invalid)
+            spare.value += is_invalid.count_true_lanes() * 2
+    store_block(block, [codes.value for codes in vectors])
+    return spare.value
 
 
 @Kernel
@@ -132,15 +142,12 @@ def _resample(
     block_count, tail_count = -(-count // BLOCK_LENGTH), count % BLOCK_LENGTH
     for row_index in range(row_count):
         row = rows + row_index * stride
-        spare = stop = row + block_count * BLOCK_SIZE
+        spare, stop = scratch, row + block_count * BLOCK_SIZE
+        spare_stop = _filter_spares(scratch, stop, spare_count, prime)
         for block in range(row, stop, BLOCK_SIZE):
-            index = _find_invalid_code(block, prime)
-            while index < BLOCK_LENGTH:
-                if spare == stop + 2 * spare_count:
-                    return 1
-                _store_code(block, index, load_int64(spare - 6, 0) >> 48)
-                spare += 2
-                index = _find_invalid_code(block, prime)
+            spare = _resample_block(block, spare, prime)
+            if spare > spare_stop:
+                return 1
         if tail_count:
             unpack_range(scratch, stop - BLOCK_SIZE, BLOCK_LENGTH, 0, BLOCK_LENGTH, prime)
             pack_row(stop - BLOCK_SIZE, scratch, tail_count, prime)
@@ -155,7 +162,8 @@ def resample_rows(rows: Bytes, residue_count: int, spare_count: int, prime_index
     """Turn each row of uniform bytes into `residue_count` packed, exactly uniform residues, in place.
 
     This is rejection sampling. A row is read as whole blocks of 12-bit candidates, and then `spare_count`
-    candidates of two bytes. A candidate that is not below the prime is replaced by the next spare one.
+    candidates of two bytes. A candidate that is not below the prime is replaced by the next valid spare.
+    `spare_count` is a multiple of 32.
     """
     _check_rows("rows", rows, get_random_row_size(residue_count, spare_count))
     arguments = len(rows), residue_count, spare_count, PRIMES[prime_index], get_scratch_address()

@@ -7,7 +7,6 @@ The code of a residue r modulo q is r + q // 2, from 0 to q - 1. Each prime's co
 """
 
 import numpy as np
-from llvmlite import ir
 
 from privmm.field.jit import Kernel, define_subroutine, get_address
 from privmm.field.primes import PRIMES, Bytes, Residues, get_packed_size
@@ -28,7 +27,7 @@ from privmm.field.validation import check_array, check_output, check_prime_count
 
 BLOCK_LENGTH = 128
 BLOCK_SIZE = get_packed_size(BLOCK_LENGTH)
-_CODE_MASK = 0xFFF
+CODE_MASK = 0xFFF
 STREAM_PREFETCH_DISTANCE = 4096  # In bytes, for a source that is read from start to end.
 
 
@@ -36,13 +35,19 @@ def load_block(source: Value) -> list[Value]:
     """Return the 128 codes of a block as four vectors."""
     words = [(source + VECTOR_SIZE * index).load(INT16X32) for index in range(3)]
     low, middle, high = (word.shift_right_unsigned(12) for word in words)
-    return [*(word & _CODE_MASK for word in words), low | middle << 4 | high << 8]
+    return [*(word & CODE_MASK for word in words), low | middle << 4 | high << 8]
+
+
+def store_block(target: Value, codes: list[Value]) -> None:
+    """Invert load_block."""
+    for index in range(3):
+        (target + VECTOR_SIZE * index).store(codes[index] | codes[3] >> 4 * index << 12)
 
 
 def _load_stream_code(source: Value, index: Value) -> Value:
     """Return code `index` of a bit stream, as an int64."""
     word = (source + (index * 3 >> 1)).load(INT16).convert(INT64)
-    return word >> (index & 1) * 4 & _CODE_MASK
+    return word >> (index & 1) * 4 & CODE_MASK
 
 
 @define_intrinsic
@@ -52,10 +57,7 @@ def pack_row(target: Value, source: Value, count: Value, prime: Value) -> None:
     with emit_loop(block_count) as block:
         block_source = source + block * (2 * BLOCK_LENGTH)
         codes = [(block_source + VECTOR_SIZE * index).load(INT16X32) + (prime >> 1) for index in range(4)]
-        for index in range(3):
-            (target + block * BLOCK_SIZE + VECTOR_SIZE * index).store(
-                codes[index] | codes[3] >> 4 * index << 12
-            )
+        store_block(target + block * BLOCK_SIZE, codes)
     start = block_count * BLOCK_LENGTH
     previous = Variable(count.build_value(0, INT16))
     with emit_loop(count - start) as offset:
@@ -93,10 +95,7 @@ def _sample_block(target: Value, source: Value, prime: Value) -> Value:
     """Write the residues of a block's codes that are below `prime`, and return their number."""
     count = prime.build_value(0, INT64)
     for codes in load_block(source):
-        is_accepted = codes.compare("<", prime)
-        arguments = (codes - (prime >> 1)).node, (target + count * 2).to_pointer(INT16), is_accepted.node
-        target.call("llvm.masked.compressstore.v32i16", ir.VoidType(), *arguments)
-        count += target.call("llvm.ctpop.i32", INT32, is_accepted.reinterpret(INT32).node)
+        count += (target + count * 2).store_compressed(codes - (prime >> 1), codes.compare("<", prime))
     return count
 
 

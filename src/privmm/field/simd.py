@@ -151,6 +151,23 @@ class Value:
         mask = lane_count._build_mask(vector_type)
         self.call(name, ir.VoidType(), value.node, self.to_pointer(vector_type), INT32(1), mask)
 
+    def count_true_lanes(self) -> "Value":
+        """Return how many of a comparison's 32 lanes are true."""
+        return self.call("llvm.ctpop.i32", INT32, self.reinterpret(INT32).node).convert(INT64)
+
+    def store_compressed(self, value: "Value", mask: "Value") -> "Value":
+        """Store consecutively the lanes of the INT16X32 `value` that `mask` selects. Return their number."""
+        self.call(
+            "llvm.masked.compressstore.v32i16", ir.VoidType(), value.node, self.to_pointer(INT16), mask.node
+        )
+        return mask.count_true_lanes()
+
+    def load_expanded(self, value: "Value", mask: "Value") -> "Value":
+        """Return the INT16X32 `value`, with consecutive items in the lanes that `mask` selects."""
+        return self.call(
+            "llvm.masked.expandload.v32i16", INT16X32, self.to_pointer(INT16), mask.node, value.node
+        )
+
     def prefetch(self) -> None:
         """Prefetch this address into L2. An invalid address is harmless."""
         self.call("llvm.prefetch.p0", ir.VoidType(), self.to_pointer(), INT32(0), INT32(2), INT32(1))
