@@ -108,8 +108,9 @@ def _project(
 ) -> None:
     is_widened = item_size not in ITEM_SIZES
     scratch_item_size = 8 if is_widened else item_size
+    # A block of contiguous rows fits the L1 cache.
     block_rows, block_columns = (
-        (64, 4096 // scratch_item_size) if column_stride == item_size else (_MAX_BLOCK_ROW_COUNT, 64)
+        (32, 1024 // scratch_item_size) if column_stride == item_size else (_MAX_BLOCK_ROW_COUNT, 64)
     )
     scratch_stride = block_columns * scratch_item_size + CACHE_LINE_SIZE
     for row in range(0, row_count, block_rows):
