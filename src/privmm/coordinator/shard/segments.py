@@ -29,12 +29,10 @@ from privmm.coordinator.shard.memory import LruCache, MemoryBudget
 from privmm.coordinator.shard.operands import LiveOperand, OperandStore
 from privmm.coordinator.stored_masks import get_mask_rows
 from privmm.errors import ClusterUnavailableError
-from privmm.planning.memory import PROJECTION_MEMORY_FRACTION, SOURCE_MEMORY_FRACTION
+from privmm.planning.memory import OWN_PROJECTION_MEMORY_FRACTION, SOURCE_MEMORY_FRACTION
 from privmm.protocol.specs import SegmentSpec
 
 _FAILURE_MEMORY_S = 60.0
-OWN_PROJECTION_FRACTION = 0.7
-"""Of the memory for projections. The rest holds those of other shards, which are far cheaper to replace."""
 _SMALL_SOURCE_BYTES = 1 << 20
 _SMALL_SOURCE_BUDGET_BYTES = 32 << 20
 """Small sources have a budget of their own, so that they wait for no large one."""
@@ -71,9 +69,7 @@ class SegmentStore:
         self._chunks, self._operands = chunks, operands
         self._source_budget = MemoryBudget(int(SOURCE_MEMORY_FRACTION * memory_bytes))
         self._small_source_budget = MemoryBudget(_SMALL_SOURCE_BUDGET_BYTES)
-        self._projectors = LruCache[Projector](
-            int(OWN_PROJECTION_FRACTION * PROJECTION_MEMORY_FRACTION * memory_bytes)
-        )
+        self._projectors = LruCache[Projector](int(OWN_PROJECTION_MEMORY_FRACTION * memory_bytes))
         self._projection_locks = WeakKeyDictionary[Projector, asyncio.Lock]()
         self._failed_at = -math.inf
         """When an input was last unreadable."""

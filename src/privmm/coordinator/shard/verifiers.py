@@ -31,10 +31,10 @@ from privmm.coding.verification import (
     get_projection_size,
 )
 from privmm.coordinator.shard.memory import TaskCache
-from privmm.coordinator.shard.segments import OWN_PROJECTION_FRACTION, Segment, SegmentStore
+from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.coordinator.silence import SilenceLimit
 from privmm.field.integer_check import CHECK_DTYPE, CHECK_WIDTH
-from privmm.planning.memory import PROJECTION_MEMORY_FRACTION
+from privmm.planning.memory import GATHERED_PROJECTION_MEMORY_FRACTION
 from privmm.protocol.specs import SegmentSpec
 
 PROJECTION_ROUTE = "/internal/projections"
@@ -59,7 +59,7 @@ class VerifierBuilder:
         self._segments, self._session = segments, session
         self._shard_name, self._silence = shard_name, silence
         self._gathered_projections = TaskCache[Projection](
-            int((1 - OWN_PROJECTION_FRACTION) * PROJECTION_MEMORY_FRACTION * memory_bytes)
+            int(GATHERED_PROJECTION_MEMORY_FRACTION * memory_bytes)
         )
         self.shard_urls: dict[str, URL] = {}
         self.slow_peers: Collection[str] = ()
