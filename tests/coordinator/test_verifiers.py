@@ -47,6 +47,10 @@ class MemorySegments:
     def __init__(self):
         self.projected_specs, self.is_running = set(), asyncio.Event()
         self.is_running.set()
+        self.projection_bytes = 0
+
+    def get_projection_bytes(self):
+        return self.projection_bytes
 
     async def get_segment(self, spec):
         return Segment(spec, Mock(), A if spec.sharing_id == A.id else B)
@@ -103,6 +107,14 @@ async def test_only_owners_project_and_a_second_cell_moves_no_projection(shards)
     check_verifier(await shards["z"].builder.build_verifier(A_SPECS, B_SPECS))
     sizes = sum((shard.sizes for shard in shards.values()), Counter())
     assert sizes.keys() == {EXPECTED_VALUES_ROUTE} and sizes.total() < 4096
+
+
+async def test_gathered_projections_yield_their_memory_to_a_shards_own(shards):
+    shards["y"].segments.projection_bytes = 1 << 30
+    await shards["x"].builder.build_verifier(A_SPECS, B_SPECS)
+    shards["x"].sizes.clear()
+    check_verifier(await shards["x"].builder.build_verifier(A_SPECS, B_SPECS))
+    assert shards["x"].sizes[PROJECTION_ROUTE]
 
 
 async def test_a_busy_owner_that_answers_probes_is_not_replaced(shards):

@@ -7,8 +7,8 @@ CELL_MEMORY_FRACTION = 0.55
 """Of a shard's memory: pieces, products, and blocks that await a consumer."""
 SOURCE_MEMORY_FRACTION = 0.15
 """Of a shard's memory: the plaintext of the shares that it is encoding."""
-OWN_PROJECTION_MEMORY_FRACTION, GATHERED_PROJECTION_MEMORY_FRACTION = 0.07, 0.14
-"""Of a shard's memory: the projections of its own segments, and those of side b from other shards."""
+PROJECTION_MEMORY_FRACTION, OWN_PROJECTION_MEMORY_FRACTION = 0.21, 0.15
+"""Of a shard's memory: all projections, and its own. Those of other shards are far cheaper to replace."""
 BUFFER_MEMORY_FRACTION = 0.05
 """Of a shard's memory: tiles that wait for the links of workers that have fallen behind."""
 FETCH_MEMORY_FRACTION = 0.25

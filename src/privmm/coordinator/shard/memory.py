@@ -82,8 +82,8 @@ class LruCache(Generic[ValueT]):
     _ENTRY_OVERHEAD_BYTES = 1 << 14
 
     def __init__(self, capacity_bytes: int) -> None:
-        self._capacity_bytes = capacity_bytes
-        self._size_bytes = 0
+        self.capacity_bytes = capacity_bytes
+        self.size_bytes = 0
         self._entries: OrderedDict[tuple[str, Hashable], tuple[ValueT, int]] = OrderedDict()
 
     def get_or_create(
@@ -92,9 +92,9 @@ class LruCache(Generic[ValueT]):
         """Return the value of `key`, whose first item is a sharing set's ID."""
         if key not in self._entries:
             self._entries[key] = create(), size_bytes + self._ENTRY_OVERHEAD_BYTES
-            self._size_bytes += self._entries[key][1]
+            self.size_bytes += self._entries[key][1]
         self._entries.move_to_end(key)
-        while self._size_bytes > self._capacity_bytes and len(self._entries) > 1:
+        while self.size_bytes > self.capacity_bytes and len(self._entries) > 1:
             self.discard(next(iter(self._entries)))
         return self._entries[key][0]
 
@@ -103,7 +103,7 @@ class LruCache(Generic[ValueT]):
 
     def discard(self, key: tuple[str, Hashable]) -> None:
         if key in self._entries:
-            self._size_bytes -= self._entries.pop(key)[1]
+            self.size_bytes -= self._entries.pop(key)[1]
 
     def discard_sets(self, set_ids: set[str]) -> None:
         for key in [key for key in self._entries if key[0] in set_ids]:

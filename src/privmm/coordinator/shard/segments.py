@@ -89,6 +89,9 @@ class SegmentStore:
             if item.projection is not None
         ]
 
+    def get_projection_bytes(self) -> int:
+        return self._projectors.size_bytes
+
     def get_projector(self, segment: Segment) -> Projector:
         sharing, tiles = segment.sharing, segment.tiles
         vector_bytes = 2 * sharing.code.prime_count * REPETITION_COUNT * sharing.block_width

@@ -34,7 +34,7 @@ from privmm.coordinator.shard.memory import TaskCache
 from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.coordinator.silence import SilenceLimit
 from privmm.field.integer_check import CHECK_DTYPE, CHECK_WIDTH
-from privmm.planning.memory import GATHERED_PROJECTION_MEMORY_FRACTION
+from privmm.planning.memory import PROJECTION_MEMORY_FRACTION
 from privmm.protocol.specs import SegmentSpec
 
 PROJECTION_ROUTE = "/internal/projections"
@@ -58,9 +58,8 @@ class VerifierBuilder:
     ) -> None:
         self._segments, self._session = segments, session
         self._shard_name, self._silence = shard_name, silence
-        self._gathered_projections = TaskCache[Projection](
-            int(GATHERED_PROJECTION_MEMORY_FRACTION * memory_bytes)
-        )
+        self._projection_bytes = int(PROJECTION_MEMORY_FRACTION * memory_bytes)
+        self._gathered_projections = TaskCache[Projection](self._projection_bytes)
         self.shard_urls: dict[str, URL] = {}
         self.slow_peers: Collection[str] = ()
 
@@ -129,6 +128,9 @@ class VerifierBuilder:
             )
 
         sharing, tiles = segments[0].sharing, range(segments[0].tiles.start, segments[-1].tiles.stop)
+        self._gathered_projections.capacity_bytes = (
+            self._projection_bytes - self._segments.get_projection_bytes()
+        )
         return await self._gathered_projections.get_or_compute(
             (sharing.set_id, (sharing.index, tiles)), get_projection_size(sharing, tiles), fetch_parts
         )
