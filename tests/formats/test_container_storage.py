@@ -17,7 +17,7 @@ import pytest
 import xarray as xr
 import zarr
 
-from privmm.client.formats import datasets, open_source
+from privmm.client.formats import hdf5_sources, open_source
 from privmm.client.formats.locations import LocalLocation
 from privmm.errors import InvalidInputError
 from tests.formats.http_server import serve_directory
@@ -225,7 +225,7 @@ def test_source_of_many_virtual_mappings_is_scanned_once(tmp_path, monkeypatch):
         for row in range(7):
             layout[[0, 1, 3, 9] if row == 0 else [2, 4, 5, 6, 7, 8][row - 1]] = source[row or slice(4)]
         expected = file.create_virtual_dataset("x", layout)[:].tolist()
-    monkeypatch.setattr(datasets, "find_absent_chunks", scan := Mock(wraps=datasets.find_absent_chunks))
+    monkeypatch.setattr(hdf5_sources, "_check_external_files", scan := Mock(return_value=[]))
     assert read_matrix(tmp_path / "a.h5", dataset="x")[0] == expected
     assert scan.call_count == 2
 

@@ -16,7 +16,7 @@ import xarray as xr
 import zarr
 
 from privmm.client.batch.inputs import FileInput
-from privmm.client.formats import http_downloads, parse_location, remote_locations
+from privmm.client.formats import parse_location, remote_locations
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
@@ -67,7 +67,7 @@ def server(tmp_path):
 def file_url(request, server, tmp_path, monkeypatch):
     np.save(tmp_path / "a.npy", VALUES)
     if request.param == "disk":
-        monkeypatch.setattr(http_downloads, "_MAX_MEMORY_BYTES", 0)
+        monkeypatch.setattr(remote_locations, "_MAX_MEMORY_BYTES", 0)
     return f"{server.url}/a.npy"
 
 
@@ -209,7 +209,7 @@ def test_file_that_is_replaced_after_each_response_is_read_in_one(
 
     save_version()
     monkeypatch.setattr(remote_locations, "REQUEST_SIZE_BYTES", 64)
-    monkeypatch.setattr(http_downloads, "_MAX_MEMORY_BYTES", max_memory_bytes)
+    monkeypatch.setattr(remote_locations, "_MAX_MEMORY_BYTES", max_memory_bytes)
     server.get_headers = replace_file
     assert (read_matrix(f"{server.url}/a.{suffix}")[0], len(versions)) == (VALUES.tolist(), 2)
 

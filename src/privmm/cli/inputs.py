@@ -48,7 +48,7 @@ class PathOrUrlType(click.Path):
     """Gives a Location. Only a local path is checked here."""
 
     def convert(self, value: Any, parameter: click.Parameter | None, context: click.Context | None) -> Any:
-        from privmm.client.formats.locations import parse_location
+        from privmm.client.formats import parse_location
 
         location = parse_location(value)
         if isinstance(location, os.PathLike):

@@ -2,11 +2,17 @@
 
 import privmm.numpy_submodules  # noqa: F401
 from privmm.client.formats.inputs import open_source
-from privmm.client.formats.locations import FileStatus, Location, PathOrUrl, parse_location
+from privmm.client.formats.locations import FileStatus, Location
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.outputs import check_output_path, write_matrix
 from privmm.client.formats.source import MatrixSource
-from privmm.client.formats.suffixes import INPUT_SUFFIXES, OUTPUT_SUFFIXES, get_stem
+from privmm.client.formats.suffixes import (
+    INPUT_SUFFIXES,
+    OUTPUT_SUFFIXES,
+    PathOrUrl,
+    get_stem,
+    parse_location,
+)
 
 __all__ = [
     "INPUT_SUFFIXES",

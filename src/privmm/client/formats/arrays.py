@@ -2,20 +2,17 @@
 
 import math
 import mmap
-import shutil
-import tempfile
 import threading
 import weakref
 from collections.abc import Callable, Generator
 from contextlib import ExitStack
-from io import BufferedIOBase
 from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
-from privmm.client.formats.spools import translate_temporary_file_errors
+from privmm.client.formats.spools import copy_to_temporary_file, translate_temporary_file_errors
 from privmm.client.formats.values import IntegerBlock, ValueConverter, get_dtype_bits
 from privmm.errors import InvalidInputError
 from privmm.npy_header import read_npy_header
@@ -49,20 +46,16 @@ def create_slice_reader(
             step = min(preferred_row_count, 2 * step)
         elif chunk_row_count <= step:
             step -= step % chunk_row_count
-        else:
-            step = divide_chunk_rows(chunk_row_count, row_size_bytes)
+        else:  # The fewest equal slices of a row of chunks that each fit the memory limit.
+            slice_count = math.ceil(chunk_row_count * row_size_bytes / _MAX_CHUNK_ROW_BYTES)
+            step = math.ceil(chunk_row_count / slice_count)
         for start in range(0, row_count, step):
             stop = min(start + step, row_count)
             yield reader.convert_block(converter, read_rows(start, stop), start)
 
-    reader = MatrixReader(description, row_count, column_count, get_dtype_bits(dtype), read_blocks)
+    reader = MatrixReader(description, row_count, column_count, get_dtype_bits(dtype))
+    reader.read_blocks = read_blocks
     return reader
-
-
-def divide_chunk_rows(chunk_row_count: int, row_size_bytes: int) -> int:
-    """Return the row count of the fewest equal slices of a row of chunks that each fit the memory limit."""
-    slice_count = math.ceil(chunk_row_count * max(1, row_size_bytes) / _MAX_CHUNK_ROW_BYTES)
-    return math.ceil(chunk_row_count / slice_count)
 
 
 def open_array(array: Any, description: str = "The array") -> MatrixReader:
@@ -116,7 +109,7 @@ def open_sequence(rows: Any) -> MatrixReader:
 class NpyStream:
     """Sequential access to the elements of a .npy file, without a memory map."""
 
-    def __init__(self, file: BufferedIOBase) -> None:
+    def __init__(self, file: Any) -> None:
         self._file = file
         self.shape, self.is_column_major, self.dtype = read_npy_header(file)
         self._data_offset = file.tell()
@@ -138,19 +131,15 @@ class NpyStream:
     def open_matrix(self, description: str, spool_resources: ExitStack | None = None) -> MatrixReader:
         """With `spool_resources`, column-major data is first copied to a temporary file that they own.
 
-        That is for a member of a ZIP file, which is read again from its start after each backward seek.
+        That is for a remote file, and for a member of a ZIP file, which is read again after a backward seek.
         """
         self._check_dtype()
 
         def read_rows(start: int, stop: int) -> NDArray[Any]:
             if spool_resources and self.is_column_major and start == 0 and stop < self.shape[0]:
-                spool = spool_resources.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
-                with translate_temporary_file_errors(
-                    math.prod(self.shape) * self.dtype.itemsize, "save the array row-major"
-                ):
-                    shutil.copyfileobj(self._file, spool)
-                    spool.flush()
-                self._file, self._data_offset = spool, 0
+                size_bytes = math.prod(self.shape) * self.dtype.itemsize
+                with translate_temporary_file_errors(size_bytes, "save the array row-major"):
+                    self._file, self._data_offset = copy_to_temporary_file(self._file, spool_resources), 0
             return self._read_rows(start, stop)
 
         chunk_row_count = 1 if self.is_column_major else None

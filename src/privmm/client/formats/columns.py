@@ -3,13 +3,14 @@
 import re
 from collections import deque
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from numbers import Integral
-from typing import Any
+from typing import Any, Self
 
 from privmm.client.formats.names import find_duplicates, format_names
 from privmm.client.formats.options import PartitionKey, ReadSettings, UntypedColumn, convert_to_list
 from privmm.client.formats.source import BlockReader, MatrixReader
+from privmm.client.formats.values import MAX_VALUE_BITS
 from privmm.errors import InvalidInputError
 
 FEATURE_ID_NAME = "feature"
@@ -29,52 +30,36 @@ _INDEX_LEVEL_PATTERN = re.compile(r"__index_level_\d+__|__null_dask_index__")
 _UNNAMED_PATTERN = re.compile(rf"|Unnamed: 0|\.\.\.1|{_INDEX_LEVEL_PATTERN.pattern}")
 
 
-@dataclass
-class ColumnSelection:
-    id_index: int | None
-    id_name: str | None
+@dataclass(kw_only=True)
+class TableReader(MatrixReader):
+    """A reader whose columns are selected. Its format completes it with `set_pass`."""
+
     value_indexes: list[int]
-    value_names: list[str]
-    unused_names: set[str]
-    """The value columns that are read as 0."""
-    undeclared_rows: str | None = None
-    unproven_rows: str | None = None
-    ambiguous_features: str | None = None
-    unread_names: tuple[str, ...] = ()
-    has_default_index: bool = False
-    """This and the four fields above it are those of MatrixReader."""
+    id_index: int | None = None
     alternative_id_names: Sequence[str] = ()
     """Unused columns. If there are any, the row IDs must be unique to be written."""
-    label_indexes: dict[str, int] | None = None
+    label_indexes: dict[str, int] = field(default_factory=dict)
     """For a long table: its columns of row IDs and codes, unless they are partition keys."""
 
-    def add_labels(self, reader: MatrixReader, row_count: int, get_column: Callable[[int], Any]) -> None:
+    def add_labels(self, row_count: int, get_column: Callable[[int], Any]) -> None:
         """Call it before each block is yielded."""
-        if reader.label_blocks is not None and row_count:
-            indexes = self.label_indexes or {}
-            reader.label_blocks.append({name: get_column(index) for name, index in indexes.items()})
+        if self.label_blocks is not None and row_count:
+            self.label_blocks.append({name: get_column(index) for name, index in self.label_indexes.items()})
 
-    def create_reader(
-        self, description: str, row_count: int | None, dtype_bits: int, read_blocks: BlockReader
-    ) -> MatrixReader:
-        def check_unique_ids() -> None:
-            if duplicates := find_duplicates(reader.row_ids or []):
-                reader.undeclared_rows = (
-                    f"{description} repeats {format_names(duplicates)} in {self.id_name or 'the index'!r}, "
-                    f"so its row IDs may be in {format_names(self.alternative_id_names)}. Set id_column "
-                    "to the column that holds them, or allow_duplicate_ids=True if an ID has several rows."
-                )
-
-        reader = MatrixReader(description, row_count, len(self.value_indexes), dtype_bits, read_blocks)
-        reader.column_names, reader.unused_names = self.value_names, self.unused_names
-        reader.row_ids, reader.row_id_name = None if self.id_index is None else [], self.id_name
-        reader.undeclared_rows, reader.unproven_rows = self.undeclared_rows, self.unproven_rows
-        reader.ambiguous_features, reader.has_default_index = self.ambiguous_features, self.has_default_index
-        reader.unread_names = self.unread_names
-        reader.label_blocks = None if self.label_indexes is None else deque()
+    def set_pass(self, row_count: int | None, read_blocks: BlockReader) -> Self:
+        self.row_count, self.read_blocks = row_count, read_blocks
         if self.alternative_id_names:
-            reader.add_final_check(check_unique_ids)
-        return reader
+            self.add_final_check(self._check_unique_ids)
+        return self
+
+    def _check_unique_ids(self) -> None:
+        if duplicates := find_duplicates(self.row_ids or []):
+            self.undeclared_rows = (
+                f"{self.description} repeats {format_names(duplicates)} in "
+                f"{self.row_id_name or 'the index'!r}, so its row IDs may be in "
+                f"{format_names(self.alternative_id_names)}. Set id_column to the column that holds them, "
+                "or allow_duplicate_ids=True if an ID has several rows."
+            )
 
 
 def is_id_name(name: str) -> bool:
@@ -96,7 +81,7 @@ def select_columns(
     empty_columns: Sequence[int] = (),
     has_only_text: Callable[[int], bool] | None = None,
     counter_columns: Collection[int] = (),
-) -> ColumnSelection:
+) -> TableReader:
     """Apply id_column and ignore_columns, or else the default rules of docs/formats.md.
 
     Args:
@@ -130,9 +115,12 @@ def select_columns(
         is_text = has_only_text or has_text
         value_indexes = [i for i in value_indexes if not is_text(i) or names[i] in listed_columns]
     value_names = [names[index] for index in value_indexes]
-    unused_names = find_unused_names(value_names, options)
-    selection = ColumnSelection(id_index, id_name, value_indexes, value_names, unused_names)
-    selection.unread_names = tuple(names[index] for index in (*levels, *candidates))
+    reader = TableReader(
+        description, None, len(value_names), MAX_VALUE_BITS, value_names, value_indexes=value_indexes
+    )
+    reader.id_index, reader.row_id_name, reader.row_ids = id_index, id_name, None if id_index is None else []
+    reader.unused_names = unused_names = find_unused_names(value_names, options)
+    reader.unread_names = tuple(names[index] for index in (*levels, *candidates))
     if id_column is None:
         read_indexes = {id_index, *(index for index in value_indexes if names[index] not in unused_names)}
         indexes = [*(level for level in levels if level not in counter_columns), *columns]
@@ -140,12 +128,11 @@ def select_columns(
         unread_names += options.get("unused_keys", ())
         if _is_plink(names):  # An IID need only be unique within its family.
             unread_names.append("FID")
-        has_text_ids = id_index is not None and has_text(id_index)
-        _restrict_default_ids(selection, description, has_text_ids, unread_names, options)
-    return selection
+        _restrict_default_ids(reader, id_index is not None and has_text(id_index), unread_names, options)
+    return reader
 
 
-def _select_long_columns(description: str, names: Sequence[str], options: ReadSettings) -> ColumnSelection:
+def _select_long_columns(description: str, names: Sequence[str], options: ReadSettings) -> TableReader:
     *label_keys, value_key = convert_to_list(options["long"])
     label_keys = [key for key in label_keys if key in names or key not in options.get("unused_keys", ())]
     *label_indexes, index = (
@@ -153,9 +140,9 @@ def _select_long_columns(description: str, names: Sequence[str], options: ReadSe
     )
     if duplicates := [name for name in find_duplicates(names) if name in (*label_keys, value_key)]:
         raise InvalidInputError(f"{description} has several columns {duplicates[0]!r}. Rename one.")
-    selection = ColumnSelection(None, None, [index], [names[index]], set())
-    selection.label_indexes = dict(zip(label_keys, label_indexes, strict=True))
-    return selection
+    reader = TableReader(description, None, 1, MAX_VALUE_BITS, [names[index]], value_indexes=[index])
+    reader.label_indexes, reader.label_blocks = dict(zip(label_keys, label_indexes, strict=True)), deque()
+    return reader
 
 
 def _is_plink(names: Sequence[str]) -> bool:
@@ -206,27 +193,24 @@ def _find_id_candidates(
 
 
 def _restrict_default_ids(
-    selection: ColumnSelection,
-    description: str,
-    has_text_ids: bool,
-    unread_names: list[str],
-    options: ReadSettings,
+    reader: TableReader, has_text_ids: bool, unread_names: list[str], options: ReadSettings
 ) -> None:
     """Record the uses in which row IDs that id_column did not choose are ambiguous."""
     if not has_text_ids:
-        selection.unproven_rows = (
-            f"{description} has no row IDs of text, so any column of numbers may identify the features. "
-            "Set id_column to the column that does, or id_column=False to match the rows by position."
+        reader.unproven_rows = (
+            f"{reader.description} has no row IDs of text, so any column of numbers may identify the "
+            "features. Set id_column to the column that does, or id_column=False to match the rows by "
+            "position."
         )
-    has_person_ids = _PERSON_NAME_PATTERN.fullmatch(selection.id_name or "")
+    has_person_ids = _PERSON_NAME_PATTERN.fullmatch(reader.row_id_name or "")
     omits_person = not has_person_ids and any(map(_PERSON_NAME_PATTERN.fullmatch, unread_names))
-    if omits_person or (unread_names and not (has_text_ids or selection.id_name)):
-        selection.undeclared_rows = (
-            f"{description} has unused columns that may hold its row IDs: {format_names(unread_names)}. "
-            f"{_ID_ADVICE}"
+    if omits_person or (unread_names and not (has_text_ids or reader.row_id_name)):
+        reader.undeclared_rows = (
+            f"{reader.description} has unused columns that may hold its row IDs: "
+            f"{format_names(unread_names)}. {_ID_ADVICE}"
         )
     elif not options.get("allow_duplicate_ids"):
-        selection.alternative_id_names = unread_names
+        reader.alternative_id_names = unread_names
 
 
 def _find_column(description: str, names: Sequence[str], option_name: str, key: object) -> int:

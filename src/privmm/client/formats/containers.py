@@ -11,21 +11,19 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import PurePosixPath
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from privmm.client.formats.datasets import VALUE_ATTRIBUTES, read_vector
+from privmm.client.formats.datasets import VALUE_ATTRIBUTES
 from privmm.client.formats.names import check_label_count, format_axis_labels, format_label, format_names
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.source import MatrixReader, ReadError, translate_read_errors
-from privmm.client.formats.zarr_stores import is_transient_error
 from privmm.errors import InvalidInputError
 
 PACKING_ATTRIBUTES = frozenset({*VALUE_ATTRIBUTES, "_FillValue", "missing_value"})
 MAX_SIBLING_COUNT = 32
 """The number of an open array's siblings that are searched for vectors to suggest in a refusal."""
-_LABEL_OPTION_NAMES = ("row_ids", "column_names")
 _LABEL_NAME_PATTERN = re.compile(r"((feature|column|col|row|var)_?)?names|features|columns|mrn|(.*_)?ids?")
 """It only refuses a list that reorders such a vector. One of another name may be a ranking."""
 _REFUSAL_FIELDS = {"row_ids": "undeclared_rows", "column_names": "undeclared_columns"}
@@ -50,6 +48,7 @@ class Container:
         is_fully_listed: Whether `vector_lengths` is known to be exhaustive. It is not for an open array.
         coordinate_paths: For each axis, the path of its sole dimension coordinate or AnnData index.
         matrix_path: The path of the matrix, which an option may omit from that of its attribute.
+        read_vector: Decodes a vector of `open_vector` that is no NumPy array.
     """
 
     vector_lengths: Mapping[str, int | None]
@@ -57,6 +56,7 @@ class Container:
     is_fully_listed: bool
     coordinate_paths: Sequence[str | None] = (None, None)
     matrix_path: str = ""
+    read_vector: Callable[[Any, str, ReadSettings], list[Any]] | None = None
 
 
 def select_dataset(description: str, members: Mapping[str, Any], options: ReadOptions) -> str:
@@ -84,91 +84,95 @@ def select_dataset(description: str, members: Mapping[str, Any], options: ReadOp
     )
 
 
-def add_labels(reader: MatrixReader, container: Container, options: ReadSettings) -> None:
+def add_labels(reader: MatrixReader, container: Container, options: ReadSettings) -> MatrixReader:
     """Make each axis of `reader` named, bare or undeclared. `open_source` then applies a list or False."""
     shape = (reader.row_count or 0, reader.column_count)
+    vectors = _Vectors(container, reader.description, options)
     selected_vectors = {
         name: vector
-        for name in map(options.get, _LABEL_OPTION_NAMES)
-        if isinstance(name, str) and (vector := _find_vector(container, name))
+        for name in map(options.get, _REFUSAL_FIELDS)
+        if isinstance(name, str) and (vector := vectors.find_vector(name))
     }
     reader.vector_names = set(selected_vectors)
     used_paths = set(container.coordinate_paths)
     if shape[0] != shape[1]:  # Otherwise the vector of one axis may also label the other.
         used_paths.update(path for path, _ in selected_vectors.values())
-    unused_paths = [path for path in container.vector_lengths if path not in used_paths]
-    for option_name, length, path in zip(_LABEL_OPTION_NAMES, shape, container.coordinate_paths, strict=True):
+    for option_name, length, path in zip(_REFUSAL_FIELDS, shape, container.coordinate_paths, strict=True):
         choice, values = options.get(option_name), None
         if isinstance(choice, str) and choice in selected_vectors:
-            values = _read_labels(reader.description, *selected_vectors[choice], options)
+            values = vectors.read_labels(*selected_vectors[choice])
         elif choice is not False:
             try:
-                values = _read_coordinate(reader.description, container, path, length, options)
+                values = None if path is None else vectors.read_coordinate(path, length)
                 if not any(isinstance(value, str | bytes) for value in values or ()):
-                    _check_no_other_labels(container, unused_paths)
+                    _check_no_other_labels(container, used_paths)
             except _UndeclaredAxisError as error:
-                message = f"{reader.description} {error}. {_format_advice(container, option_name, length)}"
+                paths = [item for item, other in container.vector_lengths.items() if other == length]
+                message = f"{reader.description} {error}. {_format_advice(option_name, paths, length)}"
                 setattr(reader, _REFUSAL_FIELDS[option_name], message)
                 if choice is not None:
-                    vectors = _read_possible_labels(reader.description, container, path, length, options)
-                    reader.possible_labels[option_name] = vectors
+                    reader.possible_labels[option_name] = vectors.read_possible_labels(path, paths, length)
                 continue
         if values is not None:
             labels = format_axis_labels(reader.description, option_name, values, options)
             check_label_count(reader.description, option_name, labels, length)
             setattr(reader, option_name, labels)
-
-
-def _find_vector(container: Container, name: str) -> tuple[str, Any] | None:
-    """Return the path and the array that the `name` in an option refers to."""
-    for path in (name, posixpath.join(container.matrix_path, name)):
-        if (vector := container.open_vector(path)) is not None:
-            return path.strip("/"), vector
-    return None
+    return reader
 
 
 class _UndeclaredAxisError(Exception):
     """Its message continues a sentence whose subject is the container."""
 
 
-def _read_coordinate(
-    description: str, container: Container, path: str | None, length: int, options: ReadSettings
-) -> list[Any] | None:
-    if path is None:
+class _Vectors(NamedTuple):
+    container: Container
+    description: str
+    options: ReadSettings
+
+    def find_vector(self, name: str) -> tuple[str, Any] | None:
+        """Return the path and the array that the `name` in an option refers to."""
+        for path in (name, posixpath.join(self.container.matrix_path, name)):
+            if (vector := self.container.open_vector(path)) is not None:
+                return path.strip("/"), vector
         return None
-    try:
-        with translate_read_errors(description):
-            values = _read_labels(description, path, container.open_vector(path), options)
-    except InvalidInputError as error:
-        if isinstance(error, ReadError) and is_transient_error(error.__cause__ or error):
-            raise
-        raise _UndeclaredAxisError(f"has the unreadable coordinate {path!r} ({error})") from error
-    if len(values) != length:
-        raise _UndeclaredAxisError(
-            f"has an axis of length {length}, but its coordinate {path!r} has {len(values)} entries, "
-            "as after a resize"
-        )
-    return values
+
+    def read_labels(self, path: str, vector: Any) -> list[Any]:
+        if get_vector_length(vector) is None:
+            raise InvalidInputError(f"{path!r} is no readable 1-dimensional array of {self.description}.")
+        if len(vector.shape) == 1 and self.container.read_vector and not isinstance(vector, np.ndarray):
+            return self.container.read_vector(vector, self.description, self.options)
+        cells = vector if len(vector.shape) == 1 else np.ma.filled(vector[:], b"")
+        if cells.ndim == 2 and vector.dtype == "S1":
+            return [row.tobytes().partition(b"\0")[0].rstrip() for row in cells]
+        return list(cells.ravel().tolist())
+
+    def read_coordinate(self, path: str, length: int) -> list[Any]:
+        try:
+            with translate_read_errors(self.description):
+                values = self.read_labels(path, self.container.open_vector(path))
+        except InvalidInputError as error:
+            if isinstance(error, ReadError) and error.is_transient:
+                raise
+            raise _UndeclaredAxisError(f"has the unreadable coordinate {path!r} ({error})") from error
+        if len(values) != length:
+            raise _UndeclaredAxisError(
+                f"has an axis of length {length}, but its coordinate {path!r} has {len(values)} entries, "
+                "as after a resize"
+            )
+        return values
+
+    def read_possible_labels(self, coordinate: str | None, paths: list[str], length: int) -> dict[str, Any]:
+        """Return the readable vectors among `coordinate` and those of `paths` that have a name of labels."""
+        paths = [path for path in paths if _LABEL_NAME_PATTERN.fullmatch(posixpath.basename(path))]
+        vectors = {}
+        for path in dict.fromkeys(filter(None, [coordinate, *paths])):
+            with suppress(_UndeclaredAxisError):
+                vectors[path] = list(map(format_label, self.read_coordinate(path, length)))
+        return vectors
 
 
-def _read_possible_labels(
-    description: str, container: Container, coordinate_path: str | None, length: int, options: ReadSettings
-) -> dict[str, list[str]]:
-    """Return the readable vectors of `length` that are the axis's coordinate or have a name of labels."""
-    paths = [coordinate_path] if coordinate_path else []
-    for path, vector_length in container.vector_lengths.items():
-        if vector_length == length and _LABEL_NAME_PATTERN.fullmatch(posixpath.basename(path)):
-            paths.append(path)
-    vectors = {}
-    for path in dict.fromkeys(paths):
-        with suppress(_UndeclaredAxisError):
-            values = _read_coordinate(description, container, path, length, options)
-            vectors[path] = list(map(format_label, values or ()))
-    return vectors
-
-
-def _check_no_other_labels(container: Container, unused_paths: list[str]) -> None:
-    if unused_paths:
+def _check_no_other_labels(container: Container, used_paths: set[str | None]) -> None:
+    if unused_paths := [path for path in container.vector_lengths if path not in used_paths]:
         raise _UndeclaredAxisError(
             f"has other members or attributes, which may hold labels: {format_names(unused_paths)}"
         )
@@ -178,25 +182,13 @@ def _check_no_other_labels(container: Container, unused_paths: list[str]) -> Non
         )
 
 
-def _format_advice(container: Container, option_name: str, length: int) -> str:
-    paths = [path for path, vector_length in container.vector_lengths.items() if vector_length == length]
+def _format_advice(option_name: str, paths: list[str], length: int) -> str:
     axis_name = "rows" if option_name == "row_ids" else "columns"
     candidates = f" (candidates: {format_names(paths)})" if paths else ""
     return (
         f"Set {option_name} to the name of the vector that labels its {axis_name}{candidates}, "
         f"to a list of length {length}, or to False if they have no labels."
     )
-
-
-def _read_labels(description: str, path: str, vector: Any, options: ReadSettings) -> list[Any]:
-    if get_vector_length(vector) is None:
-        raise InvalidInputError(f"{path!r} is no readable 1-dimensional array of {description}.")
-    if len(vector.shape) == 1:
-        return read_vector(vector, description, options)
-    cells = np.ma.filled(vector[:], b"")
-    if vector.dtype == "S1":
-        return [row.tobytes().partition(b"\0")[0].rstrip() for row in cells]
-    return list(cells.ravel().tolist())
 
 
 def _get_shape(member: Any) -> tuple[int, ...]:

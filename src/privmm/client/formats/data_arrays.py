@@ -4,6 +4,8 @@ import posixpath
 from typing import Any
 
 import numpy as np
+import pandas
+import xarray
 
 from privmm.client.formats.arrays import open_array
 from privmm.client.formats.containers import (
@@ -13,6 +15,7 @@ from privmm.client.formats.containers import (
     get_attribute_lengths,
     get_vector_length,
 )
+from privmm.client.formats.frames import open_frame
 from privmm.client.formats.options import ReadSettings, convert_to_list
 from privmm.client.formats.source import MatrixReader
 from privmm.errors import InvalidInputError
@@ -21,8 +24,6 @@ _ENCODING_ATTRIBUTES = {"scale_factor", "add_offset", "_FillValue", "missing_val
 
 
 def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
-    import xarray
-
     is_array = isinstance(source, xarray.DataArray)
     dataset = source.to_dataset(name="__values__") if is_array else source
     # xarray reads an index when it opens a store, and defers every other variable.
@@ -39,22 +40,12 @@ def open_xarray(source: Any, options: ReadSettings) -> MatrixReader:
         )
     if is_array:
         return _open_data_array(dataset["__values__"], options)
-    return _open_dataset(dataset.compute(), options)
-
-
-def _open_dataset(dataset: Any, options: ReadSettings) -> MatrixReader:
-    import pandas
-
-    from privmm.client.formats.frames import open_frame
-
     frame = pandas.DataFrame(dataset.to_pandas())
     # `to_pandas` names the positions of a dimension without a coordinate, as if they were IDs.
     return open_frame(frame if dataset.xindexes else frame.reset_index(drop=True), options)
 
 
 def _open_data_array(array: Any, options: ReadSettings) -> MatrixReader:
-    import pandas
-
     reader = open_array(array.values, "The DataArray")
     coordinates = {str(name): coordinate for name, coordinate in array.coords.items()}
     id_column = options.get("id_column")
@@ -72,18 +63,14 @@ def _open_data_array(array: Any, options: ReadSettings) -> MatrixReader:
         # NumPy lists nanosecond times as integers.
         return np.asarray(pandas.Index(values), object) if values.dtype.kind in "mM" else values
 
-    lengths = {name: get_vector_length(coordinate) for name, coordinate in coordinates.items()}
+    lengths = get_attribute_lengths("", array.attrs)
+    lengths |= {name: get_vector_length(coordinate) for name, coordinate in coordinates.items()}
     for name, coordinate in coordinates.items():
         lengths |= get_attribute_lengths(name, coordinate.attrs)
     coordinate_paths = [
         str(name) if name in array.coords and array[name].dims == (name,) else None for name in array.dims
     ]
-    container = Container(
-        get_attribute_lengths("", array.attrs) | lengths,
-        open_vector,
-        is_fully_listed=True,
-        coordinate_paths=coordinate_paths,
-    )
+    container = Container(lengths, open_vector, is_fully_listed=True, coordinate_paths=coordinate_paths)
     add_labels(reader, container, options)
     if reader.row_ids is not None:
         choice = options.get("row_ids")
@@ -96,10 +83,6 @@ def _open_data_array(array: Any, options: ReadSettings) -> MatrixReader:
 
 def _select_columns(reader: MatrixReader, values: Any, options: ReadSettings) -> MatrixReader:
     """Apply id_column and ignore_columns to the `values` that `reader` labels."""
-    import pandas
-
-    from privmm.client.formats.frames import open_frame
-
     has_id_column = options.get("id_column") is not None
     frame = pandas.DataFrame(values, columns=reader.column_names, copy=False)
     table = open_frame(frame, options if has_id_column else {**options, "id_column": False})

@@ -5,6 +5,7 @@ from functools import partial
 from typing import Any
 
 import numpy as np
+import pandas
 import pyarrow as pa
 from numpy.typing import NDArray
 
@@ -16,9 +17,9 @@ from privmm.client.formats.tables import TableLayout, get_arrow_dtype
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 
 
-def open_frame(frame: Any, options: ReadSettings) -> MatrixReader:
-    """Open a pandas DataFrame. The levels of its index follow its columns, as in a Parquet file."""
-    description = "The DataFrame"
+def open_frame(source: Any, options: ReadSettings) -> MatrixReader:
+    """Open a pandas DataFrame or Series. The levels of its index follow its columns, as in a Parquet file."""
+    description, frame = "The DataFrame", pandas.DataFrame(source)
     index, column_count = frame.index, frame.shape[1]
     names, types = list(map(format_label, frame.columns)), list(frame.dtypes)
     levels = [index.get_level_values(level) for level in range(index.nlevels)]
@@ -39,14 +40,11 @@ def open_frame(frame: Any, options: ReadSettings) -> MatrixReader:
 
     if has_default_names := _is_default_index(frame.columns):
         options = {**options, "used_columns": None}
-    selection = select_columns(
-        description,
-        names,
-        lambda column: get_dtype(column) is None,
-        options,
-        range(column_count, len(names)),
+    index_columns = range(column_count, len(names))
+    reader = select_columns(
+        description, names, lambda index: get_dtype(index) is None, options, index_columns
     )
-    layout = TableLayout(description, names, selection, get_dtype)
+    layout = TableLayout(reader, get_dtype)
 
     def get_values(rows: range, columns: list[int], dtype: np.dtype[Any]) -> NDArray[Any]:
         part = frame.iloc[rows.start : rows.stop].iloc[:, columns]
@@ -67,17 +65,16 @@ def open_frame(frame: Any, options: ReadSettings) -> MatrixReader:
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         for start in range(0, len(frame), layout.batch_row_count):
             rows = range(start, min(start + layout.batch_row_count, len(frame)))
-            selection.add_labels(reader, len(rows), partial(get_labels, rows))
-            yield layout.convert_rows(reader, converter, rows, partial(get_values, rows))
+            reader.add_labels(len(rows), partial(get_labels, rows))
+            yield layout.convert_rows(converter, rows, partial(get_values, rows))
 
-    reader = layout.create_reader(len(frame), read_blocks)
-    reader.has_default_index = not levels and selection.id_index is None
+    reader.has_default_index = not levels and reader.id_index is None
     if has_default_names:
-        reader.column_names = DefaultNames(selection.value_names)
-    if selection.id_index is not None:
-        ids = get_column(selection.id_index)
+        reader.column_names = DefaultNames(reader.column_names or ())
+    if reader.id_index is not None:
+        ids = get_column(reader.id_index)
         reader.row_ids = format_row_ids(description, ids.astype(object).where(ids.notna(), None).tolist())
-    return reader
+    return reader.set_pass(len(frame), read_blocks)
 
 
 def _is_default_index(index: Any) -> bool:

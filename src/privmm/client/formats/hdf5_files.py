@@ -8,6 +8,8 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, BinaryIO
 
+import h5py
+
 from privmm.client.formats.containers import (
     MAX_SIBLING_COUNT,
     PACKING_ATTRIBUTES,
@@ -18,8 +20,7 @@ from privmm.client.formats.containers import (
     open_member_or_attribute,
     select_dataset,
 )
-from privmm.client.formats.datasets import open_dataset
-from privmm.client.formats.extras import import_extra
+from privmm.client.formats.hdf5_sources import Hdf5Decoder
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.errors import InvalidInputError
@@ -40,7 +41,7 @@ def open_hdf5(
                 f"{description} is a netCDF 3 file. Pass its variable, as netCDF4.Dataset(path)[name], "
                 "or save it as netCDF 4."
             )
-    file = resources.enter_context(import_extra("h5py", "hdf5").File(source, "r"))
+    file = resources.enter_context(h5py.File(source, "r"))
     object_paths, link_names = [""], list[bytes]()
     file.visit(object_paths.append)
     objects = {path: _describe_member(file[path or "/"]) for path in object_paths}
@@ -58,7 +59,13 @@ def open_hdf5(
     return _open_matrix(description, dataset, objects | links, options, is_fully_listed=True)
 
 
-def open_hdf5_dataset(dataset: Any, options: ReadSettings) -> MatrixReader:
+def open_hdf5_dataset(variable: Any, options: ReadSettings) -> MatrixReader:
+    """`variable` is an h5py dataset or an h5netcdf variable."""
+    dataset = getattr(variable, "_h5ds", variable)
+    if dataset.shape != variable.shape:  # Another variable extended a dimension.
+        raise InvalidInputError(
+            f"The variable has shape {variable.shape}, but only {dataset.shape} was written. Write the rest."
+        )
     file, matrix_path = dataset.file, _get_path(dataset)
     group_path = posixpath.dirname(matrix_path)
     sibling_names = islice(file[group_path or "/"], MAX_SIBLING_COUNT)
@@ -70,7 +77,7 @@ def open_hdf5_dataset(dataset: Any, options: ReadSettings) -> MatrixReader:
 def _open_matrix(
     description: str, dataset: Any, members: dict[str, Any], options: ReadSettings, is_fully_listed: bool
 ) -> MatrixReader:
-    reader = open_dataset(dataset, description, options)
+    reader = Hdf5Decoder(dataset, description, options).open_matrix()
     matrix_path, open_member = _get_path(dataset), partial(_open_member, dataset.file)
     lengths = {
         path: get_vector_length(member)
@@ -87,9 +94,10 @@ def _open_matrix(
             _find_coordinate(scales, matrix_path) or find_anndata_index(open_member, matrix_path, axis)
         )
     open_vector = partial(open_member_or_attribute, open_member)
-    container = Container(lengths, open_vector, is_fully_listed, coordinate_paths, matrix_path)
-    add_labels(reader, container, options)
-    return reader
+    container = Container(
+        lengths, open_vector, is_fully_listed, coordinate_paths, matrix_path, Hdf5Decoder.read_vector
+    )
+    return add_labels(reader, container, options)
 
 
 def _get_path(member: Any) -> str:
@@ -100,7 +108,7 @@ def _open_member(file: Any, path: str) -> Any:
     """Return None if `path` is absent, or is behind an external link of a downloaded file."""
     if file.driver == "fileobj":
         for prefix in accumulate(filter(None, path.split("/")), posixpath.join):
-            if isinstance(file.get(prefix, getlink=True), import_extra("h5py", "hdf5").ExternalLink):
+            if isinstance(file.get(prefix, getlink=True), h5py.ExternalLink):
                 return None
     return file.get(path or "/")
 
@@ -118,7 +126,7 @@ def _describe_member(member: Any) -> SimpleNamespace:
 def _read_attribute_lengths(member: Any) -> dict[str, int | None]:
     # Iterating over `attrs` reads the creation properties, which can crash HDF5 (see `read_vector`).
     names: list[bytes] = []
-    import_extra("h5py", "hdf5").h5a.iterate(member.id, names.append)
+    h5py.h5a.iterate(member.id, names.append)
     lengths = {name.decode(errors="replace"): get_vector_length(member.attrs.get_id(name)) for name in names}
     return {name: length for name, length in lengths.items() if name not in _FORMAT_ATTRIBUTES}
 
@@ -140,7 +148,5 @@ def _find_coordinate(scales: list[Any], matrix_path: str) -> str | None:
         return None
     path = _get_path(scales[0])
     # A netCDF writer attaches an ancestor group's coordinate by name alone, even to another cohort.
-    is_inherited = "_Netcdf4Dimid" in scales[0].attrs and posixpath.dirname(path) != posixpath.dirname(
-        matrix_path
-    )
-    return None if is_inherited else path
+    is_sibling = posixpath.dirname(path) == posixpath.dirname(matrix_path)
+    return path if is_sibling or "_Netcdf4Dimid" not in scales[0].attrs else None

@@ -1,4 +1,4 @@
-"""The check that the GET of a Zarr chunk has the version of its HEAD. A cache may hold another."""
+"""A Zarr store behind HTTP. Its URL may have a password or a query, and a cache may hold another version."""
 
 import hashlib
 import re
@@ -10,6 +10,7 @@ from typing import Any
 
 from aiohttp import ClientResponse
 from fsspec.implementations.http import HTTPFileSystem
+from zarr.storage import FsspecStore
 
 _EMPTY_BODY_ETAGS = {hashlib.new(name, usedforsecurity=False).hexdigest() for name in ("md5", "sha1")}
 """A framework that hashes each body, as Tornado does, sends one of these with every HEAD."""
@@ -17,7 +18,10 @@ _EMPTY_BODY_ETAGS = {hashlib.new(name, usedforsecurity=False).hexdigest() for na
 
 @dataclass(frozen=True)
 class HttpVersion:
-    """`info` is fsspec's summary of a HEAD. It is not compared, because its URL may have a new signature."""
+    """The check that the GET of a chunk has the version of its HEAD.
+
+    `info` is fsspec's summary of that HEAD. It is not compared, because its URL may have a new signature.
+    """
 
     version: str
     info: Mapping[str, Any] = field(compare=False, repr=False)
@@ -77,3 +81,24 @@ def _parse_etag(headers: Mapping[str, Any]) -> str:
 
 def _remove_credentials(url: object) -> str:
     return re.sub(r"://[^/]*@", "://", str(url).partition("?")[0])
+
+
+def open_http_store(public_url: str, url: str) -> FsspecStore:
+    """The store's path is `public_url`, which errors may quote. Each request gets the rest of `url`."""
+    return FsspecStore(_SignedFileSystem(url), read_only=True, path=public_url)
+
+
+class _SignedFileSystem(HTTPFileSystem):  # type: ignore[misc]
+    cachable = False
+
+    def __init__(self, url: str, **options: Any) -> None:
+        """fsspec passes the user's configuration of the protocol as `options`."""
+        super().__init__(**options | {"asynchronous": True, "use_listings_cache": False})
+        self._root_url = super().encode_url(url)
+
+    def encode_url(self, url: str) -> Any:
+        return self._root_url.with_path(super().encode_url(url).raw_path, encoded=True, keep_query=True)
+
+    async def set_session(self) -> Any:
+        """Share the session of fsspec's cached instance, because nothing closes that of a store."""
+        return await HTTPFileSystem(asynchronous=True, use_listings_cache=False).set_session()

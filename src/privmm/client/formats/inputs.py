@@ -2,33 +2,26 @@
 
 import math
 import os
-import shutil
-import tempfile
 from contextlib import ExitStack, suppress
-from io import BufferedIOBase
-from typing import Any, BinaryIO, Unpack, cast
+from typing import Any, BinaryIO, Unpack
 
 import numpy as np
 
 from privmm.client.arguments import check_bit_count, check_flag
 from privmm.client.formats.arrays import NpyStream, open_array, open_sequence
 from privmm.client.formats.columns import find_unused_names
-from privmm.client.formats.data_arrays import open_xarray
 from privmm.client.formats.extras import import_extra
-from privmm.client.formats.hdf5_files import open_hdf5, open_hdf5_dataset
-from privmm.client.formats.label_options import apply_label_options, drop_labels
-from privmm.client.formats.locations import FileStatus, Location, parse_location
+from privmm.client.formats.label_options import apply_label_options
+from privmm.client.formats.locations import FileStatus, Location
 from privmm.client.formats.missing import FillValue, parse_fill_value
-from privmm.client.formats.names import (
-    DefaultNames,
-    check_unique_names,
-)
-from privmm.client.formats.netcdf_variables import open_h5netcdf_variable, open_netcdf4_variable
+from privmm.client.formats.names import DefaultNames, check_unique_names
+from privmm.client.formats.netcdf_variables import open_netcdf4_variable
 from privmm.client.formats.npz_files import open_npz, open_sparse
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.partitions import PartitionedTable
 from privmm.client.formats.pass_checks import add_competing_id_check, add_row_count_check, add_sha256_check
-from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, MatrixSource, translate_read_errors
+from privmm.client.formats.source import MatrixReader, MatrixSource, translate_read_errors
+from privmm.client.formats.spools import copy_to_temporary_file
 from privmm.client.formats.streams import SpooledStream, is_stream
 from privmm.client.formats.suffixes import (
     HDF5_SUFFIXES,
@@ -36,12 +29,13 @@ from privmm.client.formats.suffixes import (
     PARQUET_SUFFIXES,
     TEXT_SUFFIXES,
     get_suffix,
+    parse_location,
 )
 from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, FloatConverter, ValueConverter
-from privmm.client.formats.zarr_groups import open_zarr, open_zarr_array
 from privmm.errors import InvalidInputError
 
 _LABEL_ATTRIBUTES = ("columns", "column_names", "colnames", "var_names", "coords", "to_pandas")
+_FLAG_OPTIONS = [name for name, kind in ReadOptions.__annotations__.items() if kind == bool | None]
 
 
 def open_source(
@@ -67,14 +61,7 @@ def open_source(
         raise InvalidInputError(
             f"Unknown reader option {unknown_names[0]!r}. Use {', '.join(ReadOptions.__annotations__)}."
         )
-    for name in (
-        "header",
-        "row_names",
-        "skip_empty_rows",
-        "raw_values",
-        "allow_duplicate_ids",
-        "require_all_chunks",
-    ):
+    for name in _FLAG_OPTIONS:
         check_flag(name, options.get(name))
     fill_value = read_fill_value(options.get("fill_missing"))
     if fractional_bits:
@@ -115,7 +102,10 @@ def open_source(
         default_bits = min(reader.dtype_bits + (fractional_bits or 0), MAX_VALUE_BITS)
         converter = converter or ValueConverter(value_bits or default_bits, fractional_bits)
         opened = MatrixSource(reader, converter, resources.pop_all())
-    drop_labels(opened, options)
+    # The reader keeps the labels that False removes, for its error messages and for fill_missing.
+    if options.get("column_names") is False:
+        opened.column_names = None
+    opened.has_default_index &= options.get("id_column") is not False
     return opened
 
 
@@ -138,23 +128,25 @@ def _open_object(source: Any, options: ReadSettings) -> MatrixReader:
     classes = {(base.__module__.partition(".")[0], base.__name__) for base in type(source).__mro__}
     library_names = {library_name for library_name, _ in classes}
     if "xarray" in library_names:
+        from privmm.client.formats.data_arrays import open_xarray
+
         return open_xarray(source, options)
     if ("pandas", "NDFrame") in classes:
-        import pandas
-
         from privmm.client.formats.frames import open_frame
 
-        return open_frame(pandas.DataFrame(source), options)
+        return open_frame(source, options)
     if isinstance(source, SpooledStream) or hasattr(source, "__arrow_c_stream__"):
-        from privmm.client.formats.tables import open_arrow_stream, open_arrow_table
+        from privmm.client.formats.tables import open_arrow
 
-        return (open_arrow_stream if isinstance(source, SpooledStream) else open_arrow_table)(source, options)
-    if ("h5py", "Dataset") in classes:
+        return open_arrow(source, options)
+    if ("h5py", "Dataset") in classes or ("h5netcdf", "BaseVariable") in classes:
+        from privmm.client.formats.hdf5_files import open_hdf5_dataset
+
         return open_hdf5_dataset(source, options)
     if "zarr" in library_names and hasattr(source, "dtype"):
+        from privmm.client.formats.zarr_groups import open_zarr_array
+
         return open_zarr_array(source, options)
-    if ("h5netcdf", "BaseVariable") in classes:
-        return open_h5netcdf_variable(source, options)
     if ("netCDF4", "Variable") in classes:
         return open_netcdf4_variable(source, options)
     if any(hasattr(type(source), name) for name in _LABEL_ATTRIBUTES) or hasattr(source, "columns"):
@@ -177,6 +169,9 @@ def _open_location(
     needs_dtype_bits: bool,
 ) -> MatrixReader:
     if get_suffix(location) == ".zarr" and (status or location.is_directory() or location.is_remote):
+        import_extra("zarr", "zarr")
+        from privmm.client.formats.zarr_groups import open_zarr
+
         statuses, reader = _list_statuses(location), open_zarr(location, options)
     elif status:
         statuses, reader = {status: status.modified_at}, _open_file(status, options, resources)
@@ -184,12 +179,7 @@ def _open_location(
         return PartitionedTable(location, options, _open_table).create_reader(needs_dtype_bits)
     else:
         raise InvalidInputError(f"{location} does not exist.")
-
-    def check_unchanged() -> None:
-        if _list_statuses(location) != statuses:
-            raise InvalidInputError(f"{location} changed while it was read. Wait for its writer.")
-
-    reader.add_final_check(check_unchanged)
+    reader.add_version_check(lambda: _list_statuses(location), statuses)
     return reader
 
 
@@ -206,24 +196,19 @@ def _open_file(status: FileStatus, options: ReadSettings, resources: ExitStack) 
     def open_seekable() -> BinaryIO:
         """A format that needs many small reads in any order is downloaded first."""
         file = resources.enter_context(location.open_input(status))
-        if not location.is_remote:
-            return file
-        copy = resources.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
-        shutil.copyfileobj(file, copy, READ_SIZE_BYTES)
-        copy.seek(0)
-        return copy
+        return copy_to_temporary_file(file, resources) if location.is_remote else file
 
     if suffix == ".npy":
-        stream = NpyStream(cast(BufferedIOBase, resources.enter_context(location.open_input(status))))
-        if stream.is_column_major and location.is_remote:
-            stream = NpyStream(cast(BufferedIOBase, open_seekable()))
-        return stream.open_matrix(description)
+        stream = NpyStream(resources.enter_context(location.open_input(status)))
+        return stream.open_matrix(description, resources if location.is_remote else None)
     if suffix == ".npz":
         return open_npz(description, open_seekable(), options, resources)
     if suffix in HDF5_SUFFIXES:
-        return open_hdf5(
-            description, open_seekable() if location.is_remote else description, options, resources
-        )
+        import_extra("h5py", "hdf5")
+        from privmm.client.formats.hdf5_files import open_hdf5
+
+        source = open_seekable() if location.is_remote else description
+        return open_hdf5(description, source, options, resources)
     if suffix in (*PARQUET_SUFFIXES, *TEXT_SUFFIXES):
         return _open_table(status, options, resources)
     raise InvalidInputError(

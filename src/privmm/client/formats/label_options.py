@@ -5,7 +5,6 @@ from typing import Any
 
 import numpy as np
 
-from privmm.client.formats.locations import parse_location
 from privmm.client.formats.names import (
     DefaultNames,
     check_label_count,
@@ -13,7 +12,8 @@ from privmm.client.formats.names import (
     format_axis_labels,
 )
 from privmm.client.formats.options import ReadSettings
-from privmm.client.formats.source import MatrixReader, MatrixSource, translate_read_errors
+from privmm.client.formats.source import MatrixReader, translate_read_errors
+from privmm.client.formats.suffixes import parse_location
 from privmm.errors import InvalidInputError
 
 
@@ -35,14 +35,6 @@ def apply_label_options(reader: MatrixReader, options: ReadSettings) -> None:
     if options.get("row_ids") is not None:
         declare_rows()
         reader.add_final_check(declare_rows)  # A table judges its row IDs at the end of its pass.
-
-
-def drop_labels(source: MatrixSource, options: ReadSettings) -> None:
-    """Apply the value False. The reader keeps its labels, for its error messages and for fill_missing."""
-    if options.get("column_names") is False:
-        source.column_names = None
-    if options.get("id_column") is False:
-        source.has_default_index = False
 
 
 def _check_no_own_labels(reader: MatrixReader, name: str) -> None:

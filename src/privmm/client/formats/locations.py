@@ -1,36 +1,149 @@
-"""Paths and URLs behind one interface. remote_locations.py serves the URLs.
+"""The interface of paths and URLs, and its local implementation. remote_locations.py serves the URLs.
 
 Every method raises OSError on a failure of the file system, and none caches a listing.
 """
 
+import copy
 import fcntl
+import hashlib
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+import posixpath
+import secrets
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator, Set
+from contextlib import AbstractContextManager, contextmanager, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import BinaryIO
 
-from privmm.client.formats.location_interface import FileStatus as FileStatus
-from privmm.client.formats.location_interface import Location as Location
-from privmm.client.formats.location_interface import create_temporary_name as create_temporary_name
-from privmm.client.formats.location_interface import get_temporary_prefix as get_temporary_prefix
 from privmm.errors import InvalidInputError
-from privmm.paths import is_remote_url, parse_local_path
 from privmm.private_files import synchronize_directory
 
-PathOrUrl = str | os.PathLike[str] | Location
+
+@dataclass(frozen=True, slots=True)
+class FileStatus:
+    location: "Location"
+    size_bytes: int
+    version: tuple[object, ...]
+    """The mtime and ctime of a local file in nanoseconds, or an object's ETag."""
+    modified_at: int | None = field(default=None, compare=False)
+    """An S3 object's LastModified in whole seconds. Unlike its ETag, it shows a rewrite of the same bytes."""
+    is_object_version: bool = False
+    """Whether an object store guarantees that other content has another `version`."""
 
 
-def parse_location(path: PathOrUrl) -> Location:
-    """Make no request. Raise InvalidInputError for a URL that no installed library serves."""
-    if isinstance(path, Location):
-        return path
-    text = os.fspath(path)
-    if not is_remote_url(text):
-        return LocalLocation(parse_local_path(text))
-    from privmm.client.formats.remote_locations import parse_url  # Imports fsspec.
+class Location(ABC):
+    """str() gives the path or the URL, without a password or a query."""
 
-    return parse_url(text)
+    is_remote = False
+    has_write_check = False
+    verify_write: Callable[[], None] = staticmethod(lambda: None)
+    """Raises to prevent a deletion, or the commit of a write that `abort_writes` can already find."""
+
+    def copy_with_write_check(self, verify_write: Callable[[], None]) -> "Location":
+        location = copy.copy(self)
+        location.verify_write, location.has_write_check = verify_write, True
+        return location
+
+    def get_sibling(self, name: str) -> "Location":
+        """Return the file `name` in the same directory, with this location's write check."""
+        sibling = self.parent / name
+        return sibling.copy_with_write_check(self.verify_write) if self.has_write_check else sibling
+
+    @property
+    def name(self) -> str:
+        return posixpath.basename(str(self))
+
+    @property
+    @abstractmethod
+    def parent(self) -> "Location": ...
+
+    @abstractmethod
+    def __truediv__(self, name: str) -> "Location": ...
+
+    @abstractmethod
+    def get_status(self) -> FileStatus | None:
+        """Return None unless this is a file."""
+
+    @abstractmethod
+    def is_directory(self) -> bool: ...
+
+    @abstractmethod
+    def list_children(self) -> "list[Location]":
+        """Return the files and directories in this directory, sorted by name."""
+
+    @abstractmethod
+    def list_tree(self) -> dict[str, FileStatus | None]:
+        """Return everything below this directory by its relative path. A directory has the value None."""
+
+    def is_listed(self) -> bool:
+        """Return whether a listing shows this file, which the caller may have no permission to read."""
+        return self in self.parent.list_children()
+
+    def list_files(self) -> list[FileStatus]:
+        """Return this file, or every file below this directory, in no particular order."""
+        return [status] if (status := self.get_status()) else list(filter(None, self.list_tree().values()))
+
+    def resolve(self) -> "Location":
+        """Return the absolute location, without symbolic links."""
+        return self
+
+    @abstractmethod
+    def open_input(self, status: FileStatus | None = None, *, reads_ahead: bool = True) -> BinaryIO:
+        """A `status` from a listing saves a request. Without `reads_ahead`, each read is one."""
+
+    @abstractmethod
+    def open_output(self) -> AbstractContextManager[BinaryIO]:
+        """The file appears, whole and durable, when the context exits without an error."""
+
+    @abstractmethod
+    def check_writable(self) -> None:
+        """Raise InvalidInputError if it is evident that no file can be created in this directory."""
+
+    @abstractmethod
+    def create_directory(self) -> None: ...
+
+    @abstractmethod
+    def delete_file(self) -> None:
+        """Do nothing if there is no such file."""
+
+    def abort_writes(self, names: Set[str]) -> bool:
+        """Make all processes' pending writes of `names` in this directory fail. Return False if denied."""
+        prefixes = set(map(get_temporary_prefix, names))
+        prefix_length = len(get_temporary_prefix(""))
+        with suppress(PermissionError):
+            for child in self.list_children():
+                if child.name[:prefix_length] in prefixes:
+                    with suppress(FileNotFoundError):  # The write has just ended.
+                        child.copy_with_write_check(self.verify_write).delete_file()
+            return True
+        return False
+
+    def read_bytes(self) -> bytes:
+        with self.open_input() as file:
+            return file.read()
+
+    def write_bytes(self, data: bytes) -> None:
+        with self.open_output() as file:
+            file.write(data)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Location) and str(self) == str(other)
+
+    def __hash__(self) -> int:
+        return hash(str(self))
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}({str(self)!r})"
+
+
+def get_temporary_prefix(name: str) -> str:
+    """Return the start of the temporary names of the output `name`, so that its writer can clean up."""
+    return f".privmm-{hashlib.sha256(os.fsencode(name)).hexdigest()[:16]}"
+
+
+def create_temporary_name(name: str) -> str:
+    return f"{get_temporary_prefix(name)}{secrets.token_hex(8)}.tmp"
 
 
 class LocalLocation(Location):

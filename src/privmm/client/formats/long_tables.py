@@ -70,8 +70,9 @@ class LongTable:
     def create_reader(self) -> MatrixReader:
         row_ids, names = list(self._rows), list(self._columns)
         self._reader = MatrixReader(
-            self._description, len(row_ids), len(names), self._dtype_bits, self._read_blocks, names, row_ids
+            self._description, len(row_ids), len(names), self._dtype_bits, names, row_ids
         )
+        self._reader.read_blocks = self._read_blocks
         self._reader.row_id_name = self._label_names[0]
         self._reader.reordered_labels = (
             f"{self._description} is a long table, whose codes have no positions. Label the other input."

@@ -1,4 +1,4 @@
-"""Readers of the open variables of h5netcdf and netCDF4."""
+"""Reader of the open variables of netCDF4."""
 
 import posixpath
 import sys
@@ -18,7 +18,6 @@ from privmm.client.formats.containers import (
     get_attribute_lengths,
     get_vector_length,
 )
-from privmm.client.formats.hdf5_files import open_hdf5_dataset
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.errors import InvalidInputError
@@ -32,14 +31,6 @@ def _lock_netcdf4() -> Iterator[None]:
     """xarray has a lock of its own, under which it reads coordinates and closes files."""
     with _NETCDF_LOCK, getattr(sys.modules.get("xarray.backends.locks"), "NETCDFC_LOCK", nullcontext()):
         yield
-
-
-def open_h5netcdf_variable(variable: Any, options: ReadSettings) -> MatrixReader:
-    if (dataset := variable._h5ds).shape != variable.shape:  # Another variable extended a dimension.
-        raise InvalidInputError(
-            f"The variable has shape {variable.shape}, but only {dataset.shape} was written. Write the rest."
-        )
-    return open_hdf5_dataset(dataset, options)
 
 
 def open_netcdf4_variable(variable: Any, options: ReadSettings) -> MatrixReader:
@@ -58,8 +49,7 @@ def open_netcdf4_variable(variable: Any, options: ReadSettings) -> MatrixReader:
         is_packed = not is_raw and not {"scale_factor", "add_offset"}.isdisjoint(variable.ncattrs())
         dtype = np.dtype(float if is_packed else variable.dtype)
         reader = create_slice_reader("The variable", variable.shape, dtype, read_rows)
-        add_labels(reader, _create_container(variable, is_raw), options)
-    return reader
+        return add_labels(reader, _create_container(variable, is_raw), options)
 
 
 def _create_container(variable: Any, is_raw: bool) -> Container:
@@ -82,13 +72,9 @@ def _create_container(variable: Any, is_raw: bool) -> Container:
             return _read_cells(vectors[name], slice(None), is_raw)
         return convert_attribute(attributes.get(path))
 
-    lengths = {name: get_vector_length(vector) for name, vector in vectors.items()}
-    return Container(
-        get_attribute_lengths("", attributes) | lengths,
-        open_vector,
-        is_fully_listed=False,
-        coordinate_paths=coordinate_paths,
-    )
+    lengths = get_attribute_lengths("", attributes)
+    lengths |= {name: get_vector_length(vector) for name, vector in vectors.items()}
+    return Container(lengths, open_vector, is_fully_listed=False, coordinate_paths=coordinate_paths)
 
 
 def _read_attributes(owner: Any) -> dict[str, Any]:

@@ -4,8 +4,7 @@ import zipfile
 from collections.abc import Mapping
 from contextlib import ExitStack
 from functools import cache
-from io import BufferedIOBase
-from typing import Any, BinaryIO, cast
+from typing import Any, BinaryIO
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,9 +23,7 @@ _SPARSE_METADATA = ("format", "shape", "_is_array")
 def open_npz(description: str, file: BinaryIO, options: ReadSettings, resources: ExitStack) -> MatrixReader:
     archive = resources.enter_context(zipfile.ZipFile(file))
     members = {
-        name.removesuffix(".npy"): NpyStream(
-            cast(BufferedIOBase, resources.enter_context(archive.open(name)))
-        )
+        name.removesuffix(".npy"): NpyStream(resources.enter_context(archive.open(name)))
         for name in archive.namelist()
         if name.endswith(".npy")
     }
@@ -43,8 +40,7 @@ def open_npz(description: str, file: BinaryIO, options: ReadSettings, resources:
     def open_vector(name: str) -> Any:
         return members[name].read_array() if name in members else None
 
-    add_labels(reader, Container(lengths, open_vector, is_fully_listed=True), options)
-    return reader
+    return add_labels(reader, Container(lengths, open_vector, is_fully_listed=True), options)
 
 
 def _open_sparse_members(description: str, members: Mapping[str, NpyStream]) -> MatrixReader:

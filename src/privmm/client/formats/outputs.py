@@ -7,9 +7,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from privmm.client.formats.locations import PathOrUrl, parse_location
-from privmm.client.formats.provenance import Provenance, open_text_output
-from privmm.client.formats.suffixes import OUTPUT_SUFFIXES, PARQUET_SUFFIXES, get_suffix
+from privmm.client.formats.provenance import Provenance
+from privmm.client.formats.suffixes import (
+    OUTPUT_SUFFIXES,
+    PARQUET_SUFFIXES,
+    PathOrUrl,
+    get_suffix,
+    parse_location,
+)
 from privmm.errors import InvalidInputError
 
 
@@ -73,19 +78,13 @@ def write_matrix(
             for block in value_blocks:
                 file.write(block.data)
         return
-    from privmm.client.formats import table_writers
+    from privmm.client.formats.table_writers import TableWriter  # It imports pyarrow.
 
-    labels_of_table = table_writers.TableLabels(shape[1], column_names, row_ids, row_id_name)
+    writer = TableWriter(location, shape, column_names, row_ids, row_id_name)
     if suffix in PARQUET_SUFFIXES:
-        with location.open_output() as file:
-            table_writers.write_parquet(
-                file, value_blocks, shape[0], labels_of_table, dtype, get_provenance, buffer_size_bytes
-            )
+        writer.write_parquet(value_blocks, dtype, get_provenance, buffer_size_bytes)
     else:
-        with open_text_output(
-            location, get_provenance(), labels_of_table.is_labelled, labels_of_table.is_header_evident
-        ) as file:
-            table_writers.write_text(file, value_blocks, labels_of_table, suffix)
+        writer.write_text(value_blocks, get_provenance())
 
 
 def _check_blocks(

@@ -40,13 +40,3 @@ class _LoopExecutor(ThreadPool, ThreadPoolExecutor):  # type: ignore[misc]
 def replace_default_executor(loop: asyncio.AbstractEventLoop, thread_count: int | None = None) -> None:
     """Give a library's `loop` an executor that, unlike its own, works after the main thread has returned."""
     loop.set_default_executor(_LoopExecutor(thread_count or min(32, 4 + (os.cpu_count() or 1))))
-
-
-def prepare_zarr_loop() -> None:
-    import zarr
-    from zarr.core.sync import sync
-
-    async def get_loop() -> asyncio.AbstractEventLoop:
-        return asyncio.get_running_loop()
-
-    replace_default_executor(sync(get_loop()), zarr.config.get("threading.max_workers", None))

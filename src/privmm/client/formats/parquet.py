@@ -109,7 +109,7 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
     metadata, schema = readers.footer.metadata, readers.footer.schema_arrow
     is_rewritten = options.get("is_only_part") or _lacks_partition_key(str(status.location), schema)
     layout = ArrowLayout(str(status.location), schema, metadata.num_rows, options, is_rewritten)
-    value_count = len(layout.value_indexes)
+    reader, value_count = layout.reader, layout.reader.column_count
     band_width = 0 if options.get("long") else _choose_band_width(status, metadata, value_count, len(schema))
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
@@ -122,13 +122,13 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
             elif rows:
                 with readers.acquire_reader(is_sequential=True) as arrow_reader:
                     batches = arrow_reader.iter_batches(layout.batch_row_count, [index])
-                    yield from layout.convert_batches(reader, converter, batches, rows.start)
+                    yield from layout.convert_batches(converter, batches, rows.start)
 
     def read_bands(
         converter: ValueConverter, group_index: int, rows: range, preferred_row_count: int
     ) -> Iterator[IntegerBlock]:
         def read_band(columns: range) -> Iterator[IntegerBlock]:
-            row, indexes = rows.start, layout.value_indexes[columns.start : columns.stop]
+            row, indexes = rows.start, reader.value_indexes[columns.start : columns.stop]
             positions = {index: position for position, index in enumerate(indexes)}
 
             def get_values(batch: Any, indexes: list[int], dtype: np.dtype[Any]) -> NDArray[Any]:
@@ -138,13 +138,11 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
                 height = min(len(rows), _BAND_BATCH_ROW_COUNT)
                 for batch in arrow_reader.iter_batches(height, [group_index], indexes, use_threads=False):
                     batch_rows, row = range(row, row + batch.num_rows), row + batch.num_rows
-                    yield layout.convert_rows(
-                        reader, converter, batch_rows, partial(get_values, batch), columns
-                    )
+                    yield layout.convert_rows(converter, batch_rows, partial(get_values, batch), columns)
                     if reader.sample_row_count and row >= rows.stop:
                         break
 
-        layout.add_row_ids(reader, rows, partial(readers.read_column, group_index))
+        layout.add_row_ids(rows, partial(readers.read_column, group_index))
         columns = range(reader.column_count)
         ranges = [columns[start : start + band_width] for start in columns[::band_width]]
         spool = Spool(options.get("memory_budget"))
@@ -153,5 +151,4 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
         bands = list(map_bands(lambda band: list(map(spool.store_array, read_band(band))), ranges))
         return assemble_rows(bands, preferred_row_count)
 
-    reader = layout.create_reader(metadata.num_rows, read_blocks)
-    return reader
+    return reader.set_pass(metadata.num_rows, read_blocks)

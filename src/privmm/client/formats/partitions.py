@@ -1,5 +1,6 @@
 """Reader of a directory of tables, as Spark, Hive, Dask, Polars and Arrow write it."""
 
+import dataclasses
 import math
 import re
 from collections import deque
@@ -86,25 +87,25 @@ class PartitionedTable:
     def create_reader(self, needs_dtype_bits: bool) -> MatrixReader:
         """With `needs_dtype_bits`, each file is opened to find the widest type."""
         first = self._first
-        self._reader = MatrixReader(
-            str(self._directory),
-            None,
-            first.column_count + len(self._value_keys),
-            self._find_dtype_bits() if needs_dtype_bits and not self._value_keys else MAX_VALUE_BITS,
-            self._read_blocks,
-            first.column_names and [*first.column_names, *self._value_keys],
-            [] if self._id_key or first.row_ids is not None else None,
-            self._id_key or first.row_id_name,
-            undeclared_rows=first.undeclared_rows,
-            unproven_rows=first.unproven_rows,
-            unproven_columns=first.unproven_columns,
-            ambiguous_features=first.ambiguous_features,
-            is_headerless_text=first.is_headerless_text,
+        # The refusals are those of the first file.
+        reader = self._reader = dataclasses.replace(
+            first,
+            description=str(self._directory),
+            row_count=None,
+            column_count=first.column_count + len(self._value_keys),
+            column_names=first.column_names and [*first.column_names, *self._value_keys],
+            row_ids=[] if self._id_key or first.row_ids is not None else None,
+            row_id_name=self._id_key or first.row_id_name,
+            has_default_index=False,
             unread_names=(*first.unread_names, *self._part_options["unused_keys"]),
             label_blocks=None if first.label_blocks is None else deque(),
             min_row_count=first.row_count or 0,
         )
-        return self._reader
+        is_typed = needs_dtype_bits and not self._value_keys
+        reader.dtype_bits = self._find_dtype_bits() if is_typed else MAX_VALUE_BITS
+        reader.read_blocks = self._read_blocks
+        reader.add_version_check(lambda: list_parts(self._directory), self._parts)
+        return reader
 
     @contextmanager
     def _open_part(self, part: Part) -> Iterator[MatrixReader]:
@@ -191,8 +192,6 @@ class PartitionedTable:
                 if not self._options.get("allow_duplicate_ids"):
                     _record_row_ids(paths_by_id, row_ids, table.description)
                 self._reader.row_ids += row_ids
-        if list_parts(self._directory) != self._parts:
-            raise InvalidInputError(f"{self._directory} changed while it was read. Wait for its writer.")
 
     def _get_row_ids(self, part: Part, table: MatrixReader, row_count: int) -> list[str]:
         if not self._id_key:

@@ -4,11 +4,12 @@ import hashlib
 import re
 from collections.abc import Generator
 from numbers import Integral
+from typing import Any, cast
 
 import numpy as np
 
 from privmm.client.formats.locations import FileStatus
-from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
+from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import InvalidInputError
 
@@ -46,13 +47,11 @@ def add_sha256_check(reader: MatrixReader, status: FileStatus | None, expected_d
         raise InvalidInputError(f"sha256 is for one file, which {reader.description} is not. Use row_count.")
 
     def check_digest() -> None:
-        digest = hashlib.sha256()
         with status.location.open_input(status) as file:
-            while data := file.read(READ_SIZE_BYTES):
-                digest.update(data)
-        if digest.hexdigest() != expected_digest.lower():
+            digest = hashlib.file_digest(cast(Any, file), "sha256").hexdigest()
+        if digest != expected_digest.lower():
             raise InvalidInputError(
-                f"{status.location} has the digest {digest.hexdigest()}, but sha256 is {expected_digest}."
+                f"{status.location} has the digest {digest}, but sha256 is {expected_digest}."
             )
 
     reader.add_final_check(check_digest)

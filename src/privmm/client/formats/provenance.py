@@ -69,24 +69,17 @@ def _encode_metadata(location: Location, description: str, notes: dict[str, str]
     return f"{json.dumps(metadata, indent=2)}\n".encode()
 
 
-def read_metadata(location: Location) -> bytes | None:
-    """Return the content of the metadata file of the table at `location`, if it has a readable one."""
+def read_metadata(location: Location, requires_scale: bool = False) -> bytes | None:
+    """Return the content of the metadata file of the table at `location`, if it has a readable one.
+
+    A store may also deny the read of an absent file, so a denial counts only if a listing has the file.
+    """
     if metadata_location := _get_metadata_location(location):
         with suppress(FileNotFoundError, PermissionError):
-            return metadata_location.read_bytes()
-    return None
-
-
-def _read_input_metadata(location: Location, requires_scale: bool) -> bytes | None:
-    """A store may also deny the read of an absent file, so a denial counts only if a listing has the file."""
-    if metadata_location := _get_metadata_location(location):
-        try:
-            return metadata_location.read_bytes()
-        except FileNotFoundError:
-            return None
-        except PermissionError:
-            may_list = not str(location).startswith(("http://", "https://"))
-            with suppress(PermissionError, FileNotFoundError):
+            try:
+                return metadata_location.read_bytes()
+            except PermissionError:
+                may_list = not str(location).startswith(("http://", "https://"))
                 if requires_scale and may_list and metadata_location.is_listed():
                     raise InvalidInputError(
                         f"{metadata_location} may declare a scale, and permission to read it is denied. "
@@ -100,9 +93,9 @@ def read_declaration(location: Location, requires_scale: bool = True) -> Declara
 
     With `requires_scale`, raise InvalidInputError if that file exists and is unreadable.
     """
-    metadata = _read_input_metadata(location, requires_scale)
+    metadata = read_metadata(location, requires_scale)
     if not metadata and (target := location.resolve()) != location:
-        metadata = _read_input_metadata(target, requires_scale)
+        metadata = read_metadata(target, requires_scale)
     try:
         fields = json.loads(metadata or b"")
         notes = fields["notes"][0]

@@ -1,20 +1,23 @@
 """Files behind a URL. fsspec buffers the transfers; this module adds atomic writes and uniform errors."""
 
+import functools
 import io
 import posixpath
 import re
+import tempfile
 import threading
+import weakref
 from collections.abc import Iterator, Set
 from contextlib import contextmanager, suppress
 from datetime import datetime
 from pathlib import PurePosixPath
 from typing import Any, BinaryIO, cast
 
+import aiohttp
 import fsspec
 import fsspec.asyn
 
-from privmm.client.formats.http_downloads import HttpDownload
-from privmm.client.formats.location_interface import FileStatus, Location, create_temporary_name
+from privmm.client.formats.locations import FileStatus, Location, create_temporary_name
 from privmm.client.formats.parallel import map_in_threads, replace_default_executor
 from privmm.errors import InvalidInputError
 
@@ -25,6 +28,10 @@ _VERSION_FIELDS = (*_OBJECT_VERSION_FIELDS, "LastModified", "Last-Modified", "mt
 _QUERY_PATTERN = re.compile(r"\?\S+=\S*")  # It may hold a signature.
 _DENIED_STATUSES = (400, 401, 403, 409)
 """What HTTP servers answer to a request that lacks a signature."""
+_MAX_MEMORY_BYTES = 1 << 20
+"""A larger HTTP body is kept in an unnamed temporary file, which takes a file descriptor."""
+_HTTP_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=300)
+"""aiohttp's default limits the whole response to 300 s."""
 _MAX_ABORT_FAILURE_COUNT = 8
 """After this many failed keys, `abort_writes` assumes a denial or an outage, and skips the other keys."""
 
@@ -124,17 +131,24 @@ class RemoteLocation(Location):
         return tree
 
     def open_input(self, status: FileStatus | None = None, *, reads_ahead: bool = True) -> BinaryIO:
-        if (status := status or self.get_status()) is None:
-            raise FileNotFoundError(f"{self} does not exist")
+        status = self._require_status(status)
         if status.size_bytes <= 2 * REQUEST_SIZE_BYTES:
-            if len(data := self.read_bytes()) != status.size_bytes:
-                raise OSError(
-                    f"{self} changed while it was read, or its transfer ended early: "
-                    f"received {len(data)} of {status.size_bytes} bytes"
-                )
+            self._check_size(len(data := self.read_bytes()), status.size_bytes)
             return io.BytesIO(data)
         cache = {"cache_type": "background", "cache_options": {"maxblocks": 4}} if reads_ahead else {}
         return cast(BinaryIO, _InputFile(self, status, **cache))
+
+    def _require_status(self, status: FileStatus | None) -> FileStatus:
+        if (status := status or self.get_status()) is None:
+            raise FileNotFoundError(f"{self} does not exist")
+        return status
+
+    def _check_size(self, received_bytes: int, size_bytes: int) -> None:
+        if received_bytes != size_bytes:
+            raise OSError(
+                f"{self} changed while it was read, or its transfer ended early: "
+                f"received {received_bytes} of {size_bytes} bytes"
+            )
 
     def read_bytes(self, **bounds: int) -> bytes:
         """`bounds` are the `start` and `end` of a range."""
@@ -268,20 +282,31 @@ class _HttpLocation(RemoteLocation):
 
     def __init__(self, file_system: Any, path: str, url: str) -> None:
         super().__init__(file_system, path, url)
-        self._download: HttpDownload | None = None
+        self._body: BinaryIO | None = None
         self._lock = threading.Lock()
 
     def open_input(self, status: FileStatus | None = None, *, reads_ahead: bool = True) -> BinaryIO:
         with self._lock:
-            if self._download is None:
-                if (status := status or self.get_status()) is None:
-                    raise FileNotFoundError(f"{self} does not exist")
-                with self.make_request():
-                    self._download = HttpDownload(self.file_system, self.path, status.size_bytes)
-            return self._download.open_input()
+            if self._body is None:
+                self._body = self._download_body(self._require_status(status).size_bytes)
+        if isinstance(self._body, io.BytesIO):
+            return io.BytesIO(self._body.getvalue())
+        return open(f"/proc/self/fd/{self._body.fileno()}", "rb")  # Unlike dup, it has its own position.
+
+    def _download_body(self, size_bytes: int) -> BinaryIO:
+        file = tempfile.TemporaryFile() if size_bytes > _MAX_MEMORY_BYTES else io.BytesIO()  # noqa: SIM115
+        weakref.finalize(self, file.close)
+        headers = {**self.file_system.kwargs.get("headers", {}), "Accept-Encoding": "identity"}
+        # The synchronous `get_file` would take `timeout` for its own.
+        get_file = functools.partial(self.file_system._get_file, headers=headers, timeout=_HTTP_TIMEOUT)
+        with self.make_request():
+            fsspec.asyn.sync(self.file_system.loop, get_file, self.path, file)
+            file.flush()
+        self._check_size(file.tell(), size_bytes)
+        return file
 
     def _read_info(self) -> dict[str, Any]:
-        return {"type": "file", "size": self._download.size_bytes} if self._download else super()._read_info()
+        return {"type": "file", "size": self._body.tell()} if self._body else super()._read_info()
 
 
 class _InputFile(fsspec.spec.AbstractBufferedFile):  # type: ignore[misc]

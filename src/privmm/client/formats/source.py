@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, Self
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -20,6 +21,7 @@ from privmm.errors import InvalidInputError, PrivmmError
 READ_SIZE_BYTES = 32 << 20
 """Target size of the unconverted rows that a reader holds."""
 _URL_QUERY_PATTERN = re.compile(r"(https?://[^\s?]*)\?\S*")  # A query may hold a signature.
+_TRANSIENT_STATUSES = (408, 421, 423, 425, 429)
 BlockReader = Callable[[ValueConverter, int], Generator[IntegerBlock, None, None]]
 PassChecker = Callable[["MatrixSource", Iterator[IntegerBlock]], Iterator[IntegerBlock]]
 """Yields the blocks of a pass unchanged. It may raise after the last, so that the pass does not complete."""
@@ -37,7 +39,7 @@ class MatrixReader:
     row_count: int | None
     column_count: int
     dtype_bits: int
-    read_blocks: BlockReader
+    read_blocks: BlockReader = field(init=False)
     column_names: list[str] | None = None
     row_ids: list[str] | None = None
     row_id_name: str | None = None
@@ -87,6 +89,13 @@ class MatrixReader:
             check()
 
         self.read_blocks = read_and_check
+
+    def add_version_check(self, read_version: Callable[[], object], expected_version: object) -> None:
+        def check_version() -> None:
+            if read_version() != expected_version:
+                raise InvalidInputError(f"{self.description} changed while it was read. Wait for its writer.")
+
+        self.add_final_check(check_version)
 
     def pop_labels(self) -> dict[str, Any]:
         assert self.label_blocks is not None
@@ -141,16 +150,7 @@ class MatrixSource:
 
     @property
     def refusals(self) -> Refusals:
-        reader = self._reader
-        return Refusals(
-            undeclared_rows=reader.undeclared_rows,
-            undeclared_columns=reader.undeclared_columns,
-            unproven_rows=reader.unproven_rows,
-            unproven_columns=reader.unproven_columns,
-            competing_row_ids=reader.competing_row_ids,
-            ambiguous_features=reader.ambiguous_features,
-            is_headerless_text=reader.is_headerless_text,
-        )
+        return msgspec.convert(self._reader, Refusals, from_attributes=True)
 
     def require_complete_match(self, refusal: str) -> None:
         """Mark row IDs as unproven, because the caller and not the user chose their column."""
@@ -235,6 +235,22 @@ def check_unscaled(description: str, fractional_bits: int, options: ReadOptions)
 
 class ReadError(InvalidInputError):
     """The source or its library raised an exception. Unlike a refusal of its values, it may be transient."""
+
+    @property
+    def is_transient(self) -> bool:
+        """Whether the cause is a failed request that a retry may repair. s3fs wraps botocore's errors."""
+        error = self.__cause__ or self
+        packages = {type(item).__module__.partition(".")[0] for item in (error, error.__cause__)}
+        is_remote = not packages.isdisjoint({"aiohttp", "aiobotocore", "botocore"})
+        is_request = is_remote or isinstance(error, ConnectionError | TimeoutError)
+        return is_request and not is_denied_or_absent(error)
+
+
+def is_denied_or_absent(error: BaseException) -> bool:
+    """The errors of HTTP have a status, and are no OSError."""
+    status = getattr(error, "status", 0)
+    is_refused = 400 <= status < 500 and status not in _TRANSIENT_STATUSES
+    return is_refused or isinstance(error, FileNotFoundError | PermissionError)
 
 
 @contextmanager

@@ -1,12 +1,13 @@
 """Temporary storage of arrays: in memory while a shared budget lasts, and otherwise in an unnamed file."""
 
 import os
+import shutil
 import tempfile
 import threading
 import weakref
 from collections.abc import Iterator
-from contextlib import contextmanager
-from typing import IO, Any
+from contextlib import ExitStack, contextmanager
+from typing import IO, Any, BinaryIO
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +17,7 @@ from privmm.errors import PrivmmError
 _MAX_SLAB_BYTES = 48 << 20
 """Small arrays are copied to slabs, whose huge pages take a fifth of the time to allocate.
 Above 32 MiB, glibc returns a freed one to the system."""
+_COPY_SIZE_BYTES = 8 << 20
 _UNCOUNTED_BYTES = 1 << 20
 """Of each spool, so that thousands of small inputs do not take a file each."""
 
@@ -117,3 +119,11 @@ def translate_temporary_file_errors(file_bytes: int, advice: str) -> Iterator[No
             f"cannot write a temporary file of {file_bytes} bytes in {tempfile.gettempdir()} ({error}): "
             f"set TMPDIR, or {advice}"
         ) from error
+
+
+def copy_to_temporary_file(file: BinaryIO, resources: ExitStack) -> BinaryIO:
+    """Return an unnamed file that `resources` own, with the rest of `file`."""
+    copy = resources.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+    shutil.copyfileobj(file, copy, _COPY_SIZE_BYTES)
+    copy.seek(0)
+    return copy

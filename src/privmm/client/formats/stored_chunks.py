@@ -1,140 +1,72 @@
-"""Evidence that an HDF5 dataset or a Zarr array lacks data. Both libraries return a fill value instead."""
+"""Evidence that a Zarr array has lost a chunk, which Zarr reads as the fill value."""
 
 import math
-from collections.abc import Iterable, Iterator
-from typing import Any, NamedTuple
+from collections.abc import Iterable
+from functools import partial
+from typing import Any
 
 import numpy as np
+from zarr.abc.store import RangeByteRequest, SuffixByteRequest
 
+from privmm.client.formats.datasets import RAW_ADVICE, ArrayDecoder, get_grid_shape
 from privmm.client.formats.options import ReadSettings
-from privmm.client.formats.zarr_stores import get_grid_shape, request_chunks
-from privmm.errors import InvalidInputError
+from privmm.client.formats.zarr_stores import (
+    add_chunk_checks,
+    check_http_node,
+    read_chunk_versions,
+    request_chunks,
+)
 
 _ABSENT_CHUNK_OFFSET = 2**64 - 1
-_H5D_FILL_VALUE_USER_DEFINED = 2
 _MIN_COMPARED_ROW_COUNT = 10
-_RAW_ADVICE = "or set raw_values=True to read the stored numbers, unscaled, with the fill value for the rest."
 
 
-class AbsentChunks(NamedTuple):
-    message: str
-    is_stored: Any
-    shape: tuple[int, ...]
-    chunk_shape: tuple[int, ...]
+class ZarrDecoder(ArrayDecoder):
+    def __init__(self, array: Any, description: str, options: ReadSettings) -> None:
+        has_fill_value = "_ARRAY_DIMENSIONS" in array.attrs  # It is xarray's _FillValue in Zarr 2.
+        # 0 is Zarr's default fill value. It is a label, unless it repeats as missing ones do.
+        if has_fill_value and array.ndim == 1 and array.fill_value == 0:
+            has_fill_value = np.count_nonzero(array[:] == 0) != 1
+        super().__init__(array, description, options, array.fill_value if has_fill_value else None)
+        self.read_versions = partial(read_chunk_versions, array)
+        self.versions = versions = read_chunk_versions(array)
+        if any(versions):
+            check_http_node(array)
+            array = self.array = add_chunk_checks(array, versions)
+        if not self.needs_chunk_check:
+            return
+        chunk_shape = array.shards or array.chunks
+        grid_shape = get_grid_shape(array.shape, chunk_shape)
+        flags = [version is not None for version in versions]
+        flags = flags or request_chunks(array, np.ndindex(*grid_shape), lambda key: key.exists())
+        self._find_lost_chunks(is_stored := np.reshape(flags, grid_shape), chunk_shape)
+        if array.shards:
+            self._find_lost_chunks(_read_shard_indexes(array, is_stored), array.chunks)
 
-    def check_selection(self, key: tuple[Any, ...]) -> None:
-        """`key` has an index, a slice or an array of indexes for each of the first axes."""
-        axes = zip(key, self.shape, self.chunk_shape, strict=False)
-        indexes = [np.unique(np.arange(length)[index] // step) for index, length, step in axes]
-        if not self.is_stored[np.ix_(*indexes)].all():
-            raise InvalidInputError(self.message)
-
-
-def find_absent_chunks(
-    array: Any,
-    chunk_versions: list[object],
-    description: str,
-    missing_values: list[Any],
-    options: ReadSettings,
-) -> Iterator[AbsentChunks]:
-    """Yield the chunks that must not be read as the fill value."""
-    if not array.size or (options.get("raw_values") and not options.get("require_all_chunks")):
-        return
-    if not hasattr(array, "nchunks"):
-        yield from _find_unwritten_chunks(array, description, missing_values, options)
-        return
-    is_stored, chunk_shape = _find_stored_chunks(array, chunk_versions), array.shards or array.chunks
-    yield from _find_lost_chunks(array, is_stored, chunk_shape, description, missing_values, options)
-    if array.shards:
-        is_stored = _read_shard_indexes(array, is_stored)
-        yield from _find_lost_chunks(array, is_stored, array.chunks, description, missing_values, options)
-
-
-def _find_unwritten_chunks(
-    dataset: Any, description: str, missing_values: list[Any], options: ReadSettings
-) -> Iterator[AbsentChunks]:
-    """HDF5 stores every chunk that was written, so an absent one is meant only if a fill value was set."""
-    if dataset.is_virtual:
-        return
-    has_fill_value = dataset.id.get_create_plist().fill_value_defined() == _H5D_FILL_VALUE_USER_DEFINED
-    is_netcdf_default = dataset.dtype.kind in "iu" and dataset.fillvalue not in [0, *missing_values]
-    if has_fill_value and not is_netcdf_default and not options.get("require_all_chunks"):
-        return
-    chunk_shape = dataset.chunks or dataset.shape
-    is_stored = np.zeros(get_grid_shape(dataset.shape, chunk_shape), bool)
-    stored_count = dataset.id.get_num_chunks() if dataset.chunks else dataset.id.get_storage_size() > 0
-    if stored_count >= is_stored.size:
-        return
-
-    def mark_stored(chunk: Any) -> None:
-        is_stored[tuple(np.floor_divide(chunk.chunk_offset, chunk_shape))] = True
-
-    if stored_count:
-        dataset.id.chunk_iter(mark_stored)
-    message = (
-        f"{description} has no fill value, and {is_stored.size - stored_count} of the {is_stored.size} "
-        f"chunks of {dataset.name!r} were never written. Write every chunk, create the dataset with "
-        f"fillvalue=0, {_RAW_ADVICE}"
-    )
-    if options.get("require_all_chunks"):
-        message = _format_required_chunks_error(description, dataset.name, is_stored)
-    yield AbsentChunks(message, is_stored, dataset.shape, chunk_shape)
-
-
-def _format_required_chunks_error(description: str, array_name: str, is_stored: Any) -> str:
-    return (
-        f"{description} lacks {np.count_nonzero(~is_stored)} of the {is_stored.size} chunks of "
-        f"{array_name!r}, but labels and require_all_chunks need each. Restore them, or write every "
-        "chunk (in Zarr, with write_empty_chunks=True)."
-    )
-
-
-def _find_lost_chunks(
-    array: Any,
-    is_stored: Any,
-    chunk_shape: tuple[int, ...],
-    description: str,
-    missing_values: list[Any],
-    options: ReadSettings,
-) -> Iterator[AbsentChunks]:
-    """Zarr omits a chunk that holds only the fill value, so an absent one is not always a lost one."""
-    if is_stored.all():
-        return
-    if options.get("require_all_chunks"):
-        message = _format_required_chunks_error(description, array.name, is_stored)
-        yield AbsentChunks(message, is_stored, array.shape, chunk_shape)
-        return
-    fill_value = array.fill_value
-    # zarr.ones sets the fill value 1. Any other may be a placeholder.
-    may_be_placeholder = fill_value and fill_value == fill_value and fill_value not in [1, *missing_values]
-    if fill_value is None:
-        problem = "has no fill value"
-    elif may_be_placeholder and not _stores_fill_value(array, is_stored, chunk_shape):
-        problem = f"has the fill value {fill_value}, which it does not declare as missing"
-    elif not options.get("is_weights") and _has_dense_column(array, is_stored, chunk_shape, fill_value):
-        problem = f"has a column in which no stored cell holds the fill value {fill_value}"
-    else:
-        return
-    message = (
-        f"{description} {problem}, and lacks {np.count_nonzero(~is_stored)} of the {is_stored.size} chunks "
-        f"of {array.name!r}. They were lost, or held only the fill value. Save it with "
-        f"write_empty_chunks=True, {_RAW_ADVICE}"
-    )
-    yield AbsentChunks(message, is_stored, array.shape, chunk_shape)
-
-
-def _find_stored_chunks(array: Any, chunk_versions: list[object]) -> Any:
-    """Return whether the store has each chunk, or each shard of a sharded array."""
-    grid_shape = get_grid_shape(array.shape, array.shards or array.chunks)
-    is_stored = [version is not None for version in chunk_versions]
-    is_stored = is_stored or request_chunks(array, np.ndindex(*grid_shape), lambda key: key.exists())
-    return np.reshape(is_stored, grid_shape)
+    def _find_lost_chunks(self, is_stored: Any, chunk_shape: tuple[int, ...]) -> None:
+        """Zarr omits a chunk that holds only the fill value, so an absent one is not always a lost one."""
+        array, fill_value, options = self.array, self.array.fill_value, self.options
+        if is_stored.all():
+            return
+        # zarr.ones sets the fill value 1. Any other may be a placeholder.
+        is_unusual = fill_value and fill_value == fill_value and fill_value not in [1, *self.missing_values]
+        if fill_value is None or options.get("require_all_chunks"):
+            problem = "has no fill value"
+        elif is_unusual and not _stores_fill_value(array, is_stored, chunk_shape):
+            problem = f"has the fill value {fill_value}, which it does not declare as missing"
+        elif not options.get("is_weights") and _has_dense_column(array, is_stored, chunk_shape, fill_value):
+            problem = f"has a column in which no stored cell holds the fill value {fill_value}"
+        else:
+            return
+        problem += (
+            f", and lacks {np.count_nonzero(~is_stored)} of the {is_stored.size} chunks of {array.name!r}. "
+            f"They were lost, or held only the fill value. Save it with write_empty_chunks=True, {RAW_ADVICE}"
+        )
+        self.refuse_absent_chunks(is_stored, chunk_shape, problem)
 
 
 def _read_shard_indexes(array: Any, is_shard_stored: Any) -> Any:
     """Return whether each inner chunk is stored. A shard's index has an offset and a length for each."""
-    from zarr.abc.store import RangeByteRequest, SuffixByteRequest
-
     codec, counts = array.metadata.codecs[0], get_grid_shape(array.shards, array.chunks)
     checksum_bytes = 4 * (len(codec.index_codecs) - 1)  # The bytes codec, and optionally crc32c.
     size_bytes = 16 * math.prod(counts) + checksum_bytes

@@ -2,7 +2,7 @@
 
 import threading
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 
@@ -26,16 +26,16 @@ def is_stream(source: object) -> bool:
 
 
 class SpooledStream:
-    """Thread-safe. The first `load` copies the stream to a temporary file."""
+    """Thread-safe. The first `load` copies the stream to a temporary file, which is read like a Table."""
 
     def __init__(self, source: Any) -> None:
         self.description = f"The {type(source).__name__}"
         self._source = source
         self._batches: list[SpooledArray] = []
         self._error: str | None = None
-        self.row_count = 0
+        self.num_rows = 0
 
-    def load(self) -> None:
+    def load(self) -> Self:
         with _read_lock:
             source, self._source = self._source, None
             if source is not None:
@@ -49,8 +49,9 @@ class SpooledStream:
                     self._error = str(error)
             if self._error:
                 raise ReadError(self._error)
+        return self
 
-    def iterate_batches(self) -> Iterator[Any]:
+    def to_batches(self) -> Iterator[Any]:
         import pyarrow as pa
 
         for data in self._batches:
@@ -71,8 +72,8 @@ class SpooledStream:
                 with pa.ipc.new_stream(sink := pa.BufferOutputStream(), self.schema) as writer:
                     writer.write_batch(batch.slice(start, height))
                 self._batches.append(spool.store_array(np.frombuffer(sink.getvalue(), np.uint8)))
-            self.row_count += len(batch)
-        if not self.row_count:
+            self.num_rows += len(batch)
+        if not self.num_rows:
             raise InvalidInputError(
                 f"{self.description} has no rows, as a stream that was already read has none. "
                 "Open it again, or pass an empty table."

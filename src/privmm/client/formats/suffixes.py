@@ -1,9 +1,12 @@
-"""File name suffixes of the supported formats."""
+"""The Location of a path or a URL as a user gives it, and the suffixes of the supported formats."""
 
+import os
 from pathlib import PurePath
 
-from privmm.client.formats.locations import PathOrUrl, parse_location
+from privmm.client.formats.locations import LocalLocation, Location
+from privmm.paths import is_remote_url, parse_local_path
 
+PathOrUrl = str | os.PathLike[str] | Location
 _CODECS = {"": None, ".gz": "gzip", ".bgz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 TEXT_SUFFIXES = tuple(
     suffix + compression for compression in _CODECS for suffix in (".csv", ".tsv", ".txt", ".raw")
@@ -29,3 +32,15 @@ def get_stem(path: PathOrUrl) -> str:
     """Return the file name without its format suffix: "a.v2" for "a.v2.csv.gz"."""
     name, suffix = parse_location(path).name, get_suffix(path)
     return name[: -len(suffix)] if suffix else PurePath(name).stem
+
+
+def parse_location(path: PathOrUrl) -> Location:
+    """Make no request. Raise InvalidInputError for a URL that no installed library serves."""
+    if isinstance(path, Location):
+        return path
+    text = os.fspath(path)
+    if not is_remote_url(text):
+        return LocalLocation(parse_local_path(text))
+    from privmm.client.formats.remote_locations import parse_url  # Imports fsspec.
+
+    return parse_url(text)

@@ -3,7 +3,7 @@
 import gzip
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any, BinaryIO
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -30,48 +30,83 @@ _SIGNED_NUMBER_PATTERN = re.compile(r"[+-][0-9]+(\.[0-9]+)?")
 _QUOTED_CHARACTER_PATTERN = re.compile(r'[",;\t\r\n]')
 
 
-class TableLabels:
-    """The labels of an output. Unnamed columns are numbered from 0, and unnamed row IDs are "id"."""
+class TableWriter:
+    """Writes a matrix with its labels. Unnamed columns are numbered from 0, and unnamed row IDs are "id"."""
 
     def __init__(
         self,
-        column_count: int,
+        location: Location,
+        shape: tuple[int, int],
         column_names: Sequence[str] | None,
         row_ids: Sequence[str] | None,
         row_id_name: str | None,
     ) -> None:
-        self.column_count = column_count
-        self.row_ids = row_ids
-        self.is_labelled = column_names is not None or row_ids is not None
-        self.names = [str(name) for name in column_names or range(column_count)]
+        self._location, self._shape, self._row_ids = location, shape, row_ids
+        self._is_labelled = column_names is not None or row_ids is not None
+        self._names = [str(name) for name in column_names or range(shape[1])]
         if row_ids is not None:
             row_id_name = row_id_name or "id"
-            while row_id_name in self.names:
+            while row_id_name in self._names:
                 row_id_name = f"row_{row_id_name}"
-            self.names.insert(0, row_id_name)
+            self._names.insert(0, row_id_name)
 
-    @property
-    def is_header_evident(self) -> bool:
-        """Whether the text reader finds the header without the `header` option."""
-        return self.is_labelled and (all(map(is_label, self.names)) or is_evident_header(self.names, {}))
+    def write_parquet(
+        self,
+        blocks: Iterable[NDArray[Any]],
+        dtype: np.dtype[Any],
+        get_provenance: Callable[[], Provenance],
+        buffer_size_bytes: int | None,
+    ) -> None:
+        check_unique_names(self._names, "column name in a Parquet output")
+        size_bytes = min(_ROW_GROUP_SIZE_BYTES, buffer_size_bytes or _ROW_GROUP_SIZE_BYTES)
+        height = size_bytes // (dtype.itemsize * max(1, self._shape[1]))
+        id_name = "" if self._row_ids is None else self._names[0]
+        with self._location.open_output() as file:
+            writer = ParquetWriter(file, self._names, dtype, self._row_ids)
+            writer.write_blocks(blocks, self._shape[0], min(max(1, height), _MAX_ROW_GROUP_HEIGHT))
+            writer.write_footer(get_provenance().get_fields() | {ID_COLUMN_KEY.decode(): id_name})
+
+    def write_text(self, blocks: Iterable[NDArray[Any]], provenance: Provenance) -> None:
+        step = max(1, _TEXT_BATCH_CELL_COUNT // max(1, self._shape[1]))
+
+        def iterate_batches() -> Iterator[tuple[NDArray[Any], Sequence[str] | None]]:
+            first_row = 0
+            for block in blocks:
+                for start in range(0, len(block), step):
+                    rows = block[start : start + step].copy()  # The caller may reuse its buffer.
+                    yield rows, self._row_ids and self._row_ids[first_row : first_row + len(rows)]
+                    first_row += len(rows)
+
+        names = self._names if self._is_labelled else None
+        _write_lines(self._location, provenance, names, iterate_batches(), _format_rows)
 
 
-def write_parquet(
-    file: BinaryIO,
-    blocks: Iterable[NDArray[Any]],
-    row_count: int,
-    labels: TableLabels,
-    dtype: np.dtype[Any],
-    get_provenance: Callable[[], Provenance],
-    buffer_size_bytes: int | None,
+def _write_lines(
+    location: Location,
+    provenance: Provenance,
+    names: list[str] | None,
+    batches: Iterable[Any],
+    format_batch: Callable[[Any, str], Any],
 ) -> None:
-    check_unique_names(labels.names, "column name in a Parquet output")
-    size_bytes = min(_ROW_GROUP_SIZE_BYTES, buffer_size_bytes or _ROW_GROUP_SIZE_BYTES)
-    height = size_bytes // (dtype.itemsize * max(1, labels.column_count))
-    writer = ParquetWriter(file, labels.names, dtype, labels.row_ids)
-    writer.write_blocks(blocks, row_count, min(max(1, height), _MAX_ROW_GROUP_HEIGHT))
-    id_name = "" if labels.row_ids is None else labels.names[0]
-    writer.write_footer(get_provenance().get_fields() | {ID_COLUMN_KEY.decode(): id_name})
+    """Write UTF-8, with a header if there are `names`. `format_batch` gets the delimiter, and gives lines."""
+    suffix = get_suffix(location)
+    delimiter = "\t" if suffix.startswith(".tsv") else ","
+
+    def compress_text(data: Any) -> Any:
+        """Concatenated gzip members are one valid file, and compress in parallel."""
+        return gzip.compress(data, 1, mtime=0) if suffix.endswith(".gz") else data
+
+    def encode_batch(batch: Any) -> Any:
+        lines = pa.concat_arrays([format_batch(batch, delimiter), pa.array([""])])  # Ends the last line.
+        text = pc.binary_join(pa.ListArray.from_arrays([0, len(lines)], lines), "\n")
+        return compress_text(text[0].as_buffer())
+
+    header = "" if names is None else f"{delimiter.join(map(_escape_text, names))}\n"
+    # The text reader finds an evident header without the `header` option.
+    is_evident = names is not None and (all(map(is_label, names)) or is_evident_header(names, {}))
+    with open_text_output(location, provenance, names is not None, is_evident) as file:
+        file.write(compress_text(header.encode()))
+        file.writelines(map_in_threads(encode_batch, batches))
 
 
 def write_ranking(
@@ -103,61 +138,24 @@ def write_ranking(
             writer.write_table(table)
             writer.add_key_value_metadata(provenance.get_fields())
         return
-    with open_text_output(location, provenance, has_header=True, is_header_evident=True) as file:
-        delimiter = _get_delimiter(suffix)
-        file.write(
-            _compress_text(f"{delimiter.join(map(_escape_text, table.column_names))}\n".encode(), suffix)
-        )
-        for batch in table.to_batches(_TEXT_BATCH_CELL_COUNT):
-            lines = pc.binary_join_element_wise(*(column.cast(pa.string()) for column in batch), delimiter)
-            file.write(_compress_text(_join_lines(lines), suffix))
+
+    def format_batch(batch: Any, delimiter: str) -> Any:
+        return pc.binary_join_element_wise(*(column.cast(pa.string()) for column in batch), delimiter)
+
+    batches = table.to_batches(_TEXT_BATCH_CELL_COUNT)
+    _write_lines(location, provenance, table.column_names, batches, format_batch)
 
 
-def _get_delimiter(suffix: str) -> str:
-    return "\t" if suffix.startswith(".tsv") else ","
-
-
-def _compress_text(data: Any, suffix: str) -> Any:
-    """Concatenated gzip members are one valid file, and compress in parallel."""
-    return gzip.compress(data, 1, mtime=0) if suffix.endswith(".gz") else data
-
-
-def write_text(file: BinaryIO, blocks: Iterable[NDArray[Any]], labels: TableLabels, suffix: str) -> None:
-    """Write UTF-8 lines, with a header only if there are labels."""
-    delimiter = _get_delimiter(suffix)
-    step = max(1, _TEXT_BATCH_CELL_COUNT // max(1, labels.column_count))
-
-    def iterate_batches() -> Iterator[tuple[NDArray[Any], Sequence[str] | None]]:
-        first_row = 0
-        for block in blocks:
-            for start in range(0, len(block), step):
-                rows = block[start : start + step].copy()  # The caller may reuse its buffer.
-                yield rows, labels.row_ids and labels.row_ids[first_row : first_row + len(rows)]
-                first_row += len(rows)
-
-    header = f"{delimiter.join(map(_escape_text, labels.names))}\n" if labels.is_labelled else ""
-    file.write(_compress_text(header.encode(), suffix))
-    file.writelines(
-        map_in_threads(
-            lambda batch: _compress_text(_format_rows(*batch, delimiter), suffix), iterate_batches()
-        )
-    )
-
-
-def _format_rows(rows: NDArray[Any], row_ids: Sequence[str] | None, delimiter: str) -> Any:
-    """Return a buffer of lines. Formatting all cells as one array avoids Arrow's cost per column."""
+def _format_rows(batch: tuple[NDArray[Any], Sequence[str] | None], delimiter: str) -> Any:
+    """Formatting all cells as one array avoids Arrow's cost per column."""
+    rows, row_ids = batch
     offsets = np.arange(len(rows) + 1, dtype=np.int32) * rows.shape[1]
     cells = pc.cast(pa.array(rows.reshape(-1)), pa.string())
     lines = pc.binary_join(pa.ListArray.from_arrays(offsets, cells), delimiter)
     if row_ids:
         id_cells = pa.array([_escape_text(row_id) for row_id in row_ids], pa.string())
         lines = pc.binary_join_element_wise(id_cells, lines, delimiter) if rows.shape[1] else id_cells
-    return _join_lines(lines)
-
-
-def _join_lines(lines: Any) -> Any:
-    lines = pa.concat_arrays([lines, pa.array([""])])  # Terminates the last line.
-    return pc.binary_join(pa.ListArray.from_arrays([0, len(lines)], lines), "\n")[0].as_buffer()
+    return lines
 
 
 def _escape_text(text: str) -> str:

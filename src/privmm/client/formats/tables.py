@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Callable, Generator, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -12,11 +12,11 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from privmm.client.formats.columns import UNUSED_ADVICE, ColumnSelection, select_columns
+from privmm.client.formats.columns import UNUSED_ADVICE, TableReader, select_columns
 from privmm.client.formats.names import format_row_ids
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.provenance import FRACTIONAL_BITS_KEY
-from privmm.client.formats.source import READ_SIZE_BYTES, BlockReader, MatrixReader, check_unscaled
+from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, check_unscaled
 from privmm.client.formats.streams import SpooledStream
 from privmm.client.formats.table_writers import ID_COLUMN_KEY
 from privmm.client.formats.values import IntegerBlock, ValueConverter, get_dtype_bits
@@ -42,38 +42,27 @@ def _get_column_index(columns: list[int], first_column: int) -> slice | list[int
 class TableLayout:
     """The value columns of a table, grouped by dtype so that promotion never rounds an integer."""
 
-    def __init__(
-        self,
-        description: str,
-        names: Sequence[str],
-        selection: ColumnSelection,
-        get_dtype: Callable[[int], np.dtype[Any] | None],
-    ) -> None:
-        self.description, self.selection = description, selection
-        self.value_indexes = selection.value_indexes
+    def __init__(self, reader: TableReader, get_dtype: Callable[[int], np.dtype[Any] | None]) -> None:
+        self.reader = reader
         self.groups: dict[np.dtype[Any], list[int]] = defaultdict(list)
-        for column, index in enumerate(self.value_indexes):
-            dtype = get_dtype(index)
-            if names[index] in selection.unused_names and (dtype is None or dtype.kind == "O"):
+        for column, name in enumerate(reader.column_names or ()):
+            dtype = get_dtype(reader.value_indexes[column])
+            if name in reader.unused_names and (dtype is None or dtype.kind == "O"):
                 continue
             if dtype is None:
                 raise InvalidInputError(
-                    f"{description}: column {names[index]!r} does not have a numeric type. "
+                    f"{reader.description}: column {name!r} does not have a numeric type. "
                     f"Convert it, make it the id_column, or list it in ignore_columns. {UNUSED_ADVICE}"
                 )
             self.groups[dtype].append(column)
-        self.dtype_bits = max(map(get_dtype_bits, self.groups), default=64)
+        reader.dtype_bits = max(map(get_dtype_bits, self.groups), default=64)
         row_size_bytes = sum(dtype.itemsize * len(columns) for dtype, columns in self.groups.items())
         # A batch has a fixed cost per column, so a wide table gets up to 4 times the usual size.
         row_count = 1 + 2 * READ_SIZE_BYTES // max(1, row_size_bytes)
         self.batch_row_count = min(_MAX_BATCH_ROW_COUNT, max(row_count, min(4 * row_count, 8192)))
 
-    def create_reader(self, row_count: int, read_blocks: BlockReader) -> MatrixReader:
-        return self.selection.create_reader(self.description, row_count, self.dtype_bits, read_blocks)
-
     def convert_rows(
         self,
-        reader: MatrixReader,
         converter: ValueConverter,
         rows: range,
         get_values: Callable[[list[int], np.dtype[Any]], NDArray[Any]],
@@ -83,12 +72,12 @@ class TableLayout:
 
         get_values returns the given table columns, with missing values masked.
         """
-        band = band or range(reader.column_count)
+        band = band or range(self.reader.column_count)
         block = np.zeros((len(rows), len(band)), converter.dtype)
         for dtype, group in self.groups.items():
             if columns := group[bisect_left(group, band.start) : bisect_left(group, band.stop)]:
-                values = get_values([self.value_indexes[column] for column in columns], dtype)
-                part = reader.convert_block(converter, values, rows.start, columns)
+                values = get_values([self.reader.value_indexes[column] for column in columns], dtype)
+                part = self.reader.convert_block(converter, values, rows.start, columns)
                 if len(columns) == len(band):
                     return part
                 block[:, _get_column_index(columns, band.start)] = part
@@ -115,77 +104,64 @@ class ArrowLayout(TableLayout):
             names, types = [*names, str(range_index["name"] or "")], [*types, pa.int64()]
         if options.get("id_column") is None and ID_COLUMN_KEY in metadata:
             options = {**options, "id_column": metadata[ID_COLUMN_KEY].decode() or False}
-        selection = select_columns(
-            description,
-            names,
-            lambda index: get_arrow_dtype(types[index]) is None,
-            options,
-            index_columns,
+        reader = select_columns(
+            description, names, lambda index: get_arrow_dtype(types[index]) is None, options, index_columns
         )
         has_lost_index = not is_default_index and row_count and (is_rewritten or row_count != len(range_ids))
         is_id_expected = options.get("id_column") is None and (
-            range_index.get("name") is not None or selection.id_index is None
+            range_index.get("name") is not None or reader.id_index is None
         )
-        if has_lost_index and (is_id_expected or selection.id_index == len(schema)):
+        if has_lost_index and (is_id_expected or reader.id_index == len(schema)):
             raise InvalidInputError(
                 f"{description} has its pandas index only as a range in its metadata, which does not follow "
                 "a sort or a filter of the rows. Pass preserve_index=True to from_pandas or index=True to "
                 "to_parquet, or set id_column=False to read no row IDs."
             )
-        super().__init__(description, names, selection, lambda index: get_arrow_dtype(types[index]))
-        selection.has_default_index = bool(range_index) and is_default_index and selection.id_index is None
-        self._range_ids = range_ids if selection.id_index == len(schema) else None
+        super().__init__(reader, lambda index: get_arrow_dtype(types[index]))
+        reader.has_default_index = bool(range_index) and is_default_index and reader.id_index is None
+        self._range_ids = range_ids if reader.id_index == len(schema) else None
 
-    def add_row_ids(self, reader: MatrixReader, rows: range, get_column: Callable[[Any], Any]) -> None:
+    def add_row_ids(self, rows: range, get_column: Callable[[Any], Any]) -> None:
+        reader = self.reader
         if reader.row_ids is None:
             return
         if self._range_ids is None:
-            ids = get_column(self.selection.id_index).to_pylist()
+            ids = get_column(reader.id_index).to_pylist()
         else:
             ids = self._range_ids[rows.start : rows.stop]
-        reader.row_ids += format_row_ids(self.description, ids, rows.start)
+        reader.row_ids += format_row_ids(reader.description, ids, rows.start)
 
     def convert_batches(
-        self, reader: MatrixReader, converter: ValueConverter, batches: Iterable[Any], start: int = 0
+        self, converter: ValueConverter, batches: Iterable[Any], start: int = 0
     ) -> Generator[IntegerBlock]:
         for batch in batches:
             rows = range(start, start + batch.num_rows)
-            self.add_row_ids(reader, rows, batch.column)
-            self.selection.add_labels(reader, len(rows), batch.column)
-            yield self.convert_rows(reader, converter, rows, partial(get_batch_values, batch))
+            self.add_row_ids(rows, batch.column)
+            self.reader.add_labels(len(rows), batch.column)
+            yield self.convert_rows(converter, rows, partial(get_batch_values, batch))
             start = rows.stop
 
 
-def open_arrow_table(source: Any, options: ReadSettings) -> MatrixReader:
-    """Open a table or a column in memory that implements the Arrow C stream interface."""
-    columns = pa.chunked_array(source) if len(source.shape) == 1 else None
-    table = pa.table(source) if columns is None else pa.table([columns], [getattr(source, "name", "") or "0"])
-    return _open_batches(f"The {type(source).__name__}", table.schema, len(table), table.to_batches, options)
-
-
-def open_arrow_stream(stream: SpooledStream, options: ReadSettings) -> MatrixReader:
-    stream.load()
-    return _open_batches(stream.description, stream.schema, stream.row_count, stream.iterate_batches, options)
-
-
-def _open_batches(
-    description: str,
-    schema: Any,
-    row_count: int,
-    read_batches: Callable[[], Iterable[Any]],
-    options: ReadSettings,
-) -> MatrixReader:
-    layout = ArrowLayout(description, schema, row_count, options, is_rewritten=True)
+def open_arrow(source: Any, options: ReadSettings) -> MatrixReader:
+    """Open a SpooledStream, or a table or a column in memory that implements the Arrow C stream interface."""
+    table: Any
+    if isinstance(source, SpooledStream):
+        description, table = source.description, source.load()
+    else:
+        description, table = f"The {type(source).__name__}", source
+        if len(source.shape) == 1:
+            table = {getattr(source, "name", "") or "0": pa.chunked_array(source)}
+        table = pa.table(table)
+    layout = ArrowLayout(description, table.schema, table.num_rows, options, is_rewritten=True)
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         height = layout.batch_row_count
         batches = (
-            batch.slice(row, height) for batch in read_batches() for row in range(0, len(batch), height)
+            batch.slice(row, height) for batch in table.to_batches() for row in range(0, len(batch), height)
         )
-        return layout.convert_batches(reader, converter, batches)
+        return layout.convert_batches(converter, batches)
 
-    reader = layout.create_reader(row_count, read_blocks)
-    return reader
+    return layout.reader.set_pass(table.num_rows, read_blocks)
 
 
 def get_arrow_dtype(arrow_type: Any) -> np.dtype[Any] | None:

@@ -7,6 +7,10 @@ from itertools import accumulate
 from pathlib import PurePosixPath
 from typing import Any, cast
 
+import zarr
+from zarr.core.sync import collect_aiterator
+from zarr.storage import FsspecStore, LocalStore, StorePath
+
 from privmm.client.formats.containers import (
     MAX_SIBLING_COUNT,
     Container,
@@ -17,29 +21,31 @@ from privmm.client.formats.containers import (
     open_member_or_attribute,
     select_dataset,
 )
-from privmm.client.formats.datasets import open_dataset
-from privmm.client.formats.extras import import_extra
+from privmm.client.formats.http_versions import open_http_store
 from privmm.client.formats.locations import Location
 from privmm.client.formats.options import ReadSettings
-from privmm.client.formats.parallel import map_in_threads, prepare_zarr_loop
+from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.source import MatrixReader
-from privmm.client.formats.zarr_stores import allow_unlisted, check_http_node, check_metadata, clear_listings
+from privmm.client.formats.stored_chunks import ZarrDecoder
+from privmm.client.formats.zarr_stores import (
+    allow_unlisted,
+    check_http_node,
+    check_metadata,
+    clear_listings,
+    prepare_zarr_loop,
+)
 
 
 def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
-    zarr = import_extra("zarr", "zarr")
     description = str(location)
     prepare_zarr_loop()
+    store: Any = description
     if description.startswith(("http://", "https://")):
-        from privmm.client.formats.http_stores import open_http_store
-
-        root = zarr.open(open_http_store(description, cast(Any, location).path), mode="r")
+        store = open_http_store(description, cast(Any, location).path)
     elif location.is_remote:
         # With a cached listing, a chunk that was written later is absent, and reads as the fill value.
-        store = zarr.storage.FsspecStore.from_url(description, {"use_listings_cache": False}, read_only=True)
-        root = zarr.open(store, mode="r")
-    else:
-        root = zarr.open(description, mode="r")
+        store = FsspecStore.from_url(description, {"use_listings_cache": False}, read_only=True)
+    root: Any = zarr.open(store, mode="r")
     hierarchy = _Hierarchy(root.store, root.metadata.zarr_format)
     if isinstance(root, zarr.Group):
         is_listed = hierarchy.open_all_members(root)
@@ -53,9 +59,8 @@ def open_zarr(location: Location, options: ReadSettings) -> MatrixReader:
     is_root = _has_zarr_suffix(_get_parent_store(root.store)[1])
     if not is_root and not path:
         return open_zarr_array(root, options, description)
-    reader = open_dataset(hierarchy.members[path], description, options)
-    add_labels(reader, hierarchy.create_container(path, is_listed and is_root), options)
-    return reader
+    reader = ZarrDecoder(hierarchy.members[path], description, options).open_matrix()
+    return add_labels(reader, hierarchy.create_container(path, is_listed and is_root), options)
 
 
 def open_zarr_array(array: Any, options: ReadSettings, description: str = "The array") -> MatrixReader:
@@ -65,29 +70,27 @@ def open_zarr_array(array: Any, options: ReadSettings, description: str = "The a
     hierarchy = _Hierarchy(store, array.metadata.zarr_format)
     # The values are the store's current ones, so labels in an attribute must be too.
     hierarchy.members[path] = check_metadata(array)
-    reader = open_dataset(array, description, options)
+    reader = ZarrDecoder(array, description, options).open_matrix()
     hierarchy.open_siblings(path)
-    add_labels(reader, hierarchy.create_container(path, is_fully_listed=False), options)
-    return reader
+    return add_labels(reader, hierarchy.create_container(path, is_fully_listed=False), options)
 
 
 class _Hierarchy:
     """The nodes of a store. Each is opened from its own metadata, since a consolidated copy may be stale."""
 
-    def __init__(self, store: Any, zarr_format: int) -> None:
+    def __init__(self, store: Any, zarr_format: Any) -> None:
         self._store, self._zarr_format = store, zarr_format
         self.members: dict[str, Any] = {}
         """By path, each requested node, or None if it is absent or denied."""
 
     def open_member(self, path: str) -> Any:
-        zarr = import_extra("zarr", "zarr")
         if path not in self.members:
             self.members[path] = None
             for open_node in (zarr.open_array, partial(zarr.open_group, use_consolidated=False)):
                 # Zarr raises ValueError for the other node type, and for an invalid path.
                 with allow_unlisted(), suppress(ValueError):
                     # Unlike a store, a StorePath is not reopened read-only.
-                    location = zarr.storage.StorePath(self._store, path)
+                    location = StorePath(self._store, path)
                     self.members[path] = open_node(location, mode="r", zarr_format=self._zarr_format)
                     break
         return self.members[path]
@@ -118,8 +121,6 @@ class _Hierarchy:
 
     def _list_children(self, group_path: str) -> list[str]:
         """Return no paths if the store denies the listing. That of an HTTP server also has other links."""
-        from zarr.core.sync import collect_aiterator
-
         names = set[str]()
         with allow_unlisted():
             names = {name.rstrip("/") for name in collect_aiterator(self._store.list_dir(group_path))}
@@ -148,7 +149,9 @@ class _Hierarchy:
             attributes = {name: value for name, value in member.attrs.items() if name != "_ARRAY_DIMENSIONS"}
             lengths |= get_attribute_lengths(path, attributes)
         open_vector = partial(open_member_or_attribute, self.open_member)
-        return Container(lengths, open_vector, is_fully_listed, coordinate_paths, matrix_path)
+        return Container(
+            lengths, open_vector, is_fully_listed, coordinate_paths, matrix_path, ZarrDecoder.read_vector
+        )
 
     def _find_coordinate(self, matrix_path: str, axis: int) -> str | None:
         """Return the path of the sibling that has the name of the dimension, unless it lies along another."""
@@ -194,11 +197,10 @@ def _find_root_store(array: Any) -> tuple[Any, str]:
 
 def _get_parent_store(store: Any) -> tuple[Any, str]:
     """Return the store of the directory that holds `store`, or None, and the name of `store` in it."""
-    storage = import_extra("zarr", "zarr").storage
-    if isinstance(store, storage.LocalStore) and (root := store.root.resolve()).name:
-        return storage.LocalStore(root.parent, read_only=True), root.name
-    if isinstance(store, storage.FsspecStore):
+    if isinstance(store, LocalStore) and (root := store.root.resolve()).name:
+        return LocalStore(root.parent, read_only=True), root.name
+    if isinstance(store, FsspecStore):
         parent_path, _, name = store.path.rstrip("/").rpartition("/")
         if parent_path and not parent_path.endswith("/"):
-            return storage.FsspecStore(store.fs, read_only=True, path=parent_path), name
+            return FsspecStore(store.fs, read_only=True, path=parent_path), name
     return None, ""

@@ -4,11 +4,11 @@ import re
 from itertools import dropwhile, takewhile
 from typing import NamedTuple
 
-from privmm.client.formats.columns import FEATURE_ID_NAME, ColumnSelection, is_id_name
+from privmm.client.formats.columns import FEATURE_ID_NAME, TableReader, is_id_name
 from privmm.client.formats.names import format_names, is_counter
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.text.numbers import QUANTITY_PATTERN, is_label
-from privmm.client.formats.text.records import Record
+from privmm.client.formats.text.quoting import Record
 from privmm.client.formats.text.row_names import detect_row_names
 from privmm.errors import InvalidInputError
 
@@ -96,26 +96,26 @@ def is_evident_header(cells: list[str], options: ReadSettings) -> bool:
     return is_id_name(name) and _is_word(name) and not name.startswith("#") and not may_be_weights
 
 
-def describe_second_header(description: str, rows: list[Record], selection: ColumnSelection) -> str | None:
+def describe_second_header(rows: list[Record], reader: TableReader) -> str | None:
     """Return the refusal for features whose first rows, and no later one, have the form of a header.
 
     Such a row has a word without digits as its ID, as pandas writes a level's name, or has only years.
     """
 
     def has_word_id(row: Record) -> bool:
-        return selection.id_index is not None and _is_word(row.get_cell(selection.id_index))
+        return reader.id_index is not None and _is_word(row.get_cell(reader.id_index))
 
     def has_only_years(row: Record) -> bool:
-        cells = (row.get_cell(index) for index in selection.value_indexes)
-        return len(selection.value_indexes) > 1 and all(map(_YEAR_PATTERN.fullmatch, cells))
+        cells = (row.get_cell(index) for index in reader.value_indexes)
+        return len(reader.value_indexes) > 1 and all(map(_YEAR_PATTERN.fullmatch, cells))
 
     for has_header_form in (has_word_id, has_only_years):
         other_rows = list(dropwhile(has_header_form, rows))
         if 0 < len(other_rows) < len(rows) and not any(map(has_header_form, other_rows)):
             return (
-                f"{description}, line {rows[0].line_number} ({format_names(rows[0].cells)}) may be a second "
-                f"header row. Remove it, or set header=True and skip_rows={rows[0].line_number - 1} if it "
-                "holds the column names. Set only header=True if it holds data."
+                f"{reader.description}, line {rows[0].line_number} ({format_names(rows[0].cells)}) may be a "
+                f"second header row. Remove it, or set header=True and skip_rows={rows[0].line_number - 1} "
+                "if it holds the column names. Set only header=True if it holds data."
             )
     return None
 

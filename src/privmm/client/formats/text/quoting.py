@@ -1,11 +1,11 @@
-"""The csv module's parser, and the quoted cells that it does not read as their writers meant them."""
+"""Records from the csv module's parser, and the quoted cells that it does not read as their writers meant."""
 
 import csv
 import io
 import math
 import re
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Iterable, Sequence
+from typing import Any, NamedTuple
 
 MAX_LINE_LENGTH = 64 << 20
 _ESCAPE_PATTERN = re.compile(r'\\([\\"])')
@@ -39,3 +39,33 @@ def _count_widths(text: str, delimiter: str) -> float:
         return len(set(map(len, create_parser(io.StringIO(text), delimiter))))
     except csv.Error:
         return math.inf
+
+
+class Record(NamedTuple):
+    line_number: int
+    cells: list[str]
+    raw_line: str
+    """The record's first line, without its line break."""
+
+    @property
+    def starts_with_quote(self) -> bool:
+        return self.raw_line.lstrip(" ").startswith('"')
+
+    def get_cell(self, index: int) -> str:
+        return self.cells[index] if index < len(self.cells) else ""
+
+
+def parse_records(lines: Sequence[str], first_line: int, delimiter: str) -> list[Record]:
+    """Return the records that follow any leading blank lines. `lines` start at line `first_line`."""
+    text = convert_escapes("".join(lines), delimiter)
+    parser = create_parser(io.StringIO(text), delimiter, is_strict=False)
+    records: list[Record] = []
+    line_number = first_line
+    for cells in parser:
+        raw_line = lines[line_number - first_line].removesuffix("\n")
+        if delimiter == " " and raw_line.strip(" ").startswith("# "):  # The mark of a comment is no cell.
+            cells = [f"# {cells[1]}", *cells[2:]]
+        if records or raw_line.strip(" "):
+            records.append(Record(line_number, [cell.strip() for cell in cells], raw_line))
+        line_number = first_line + parser.line_num
+    return records

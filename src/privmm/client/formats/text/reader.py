@@ -25,7 +25,7 @@ from privmm.client.formats.provenance import read_declaration
 from privmm.client.formats.source import MatrixReader, check_unscaled
 from privmm.client.formats.suffixes import get_codec, get_suffix
 from privmm.client.formats.text.delimiter import has_other_delimiter
-from privmm.client.formats.text.layout import TextLayout, detect_layout
+from privmm.client.formats.text.layout import TextLayout
 from privmm.client.formats.text.numbers import (
     ZERO_PADDED_PATTERN,
     CellReplacer,
@@ -86,14 +86,14 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
         and not has_other_delimiter(description, sample, options)
     ):
         options = {**options, "delimiter": "\t"}
-    layout = detect_layout(description, sample, first_line, options)
-    selection = layout.selection
+    layout = TextLayout(description, sample, first_line, options)
+    reader = layout.reader
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         segments = _read_segments(description, file, sample[layout.first_data_line - first_line :], layout)
-        parser = _SegmentParser(reader, layout, converter, options)
+        parser = _SegmentParser(layout, converter, options)
         for block, row_ids, get_column in map_in_threads(parser.parse_segment, segments):
-            selection.add_labels(reader, len(block), get_column)
+            reader.add_labels(len(block), get_column)
             if reader.row_ids is not None:
                 reader.row_ids += row_ids
             yield block
@@ -101,28 +101,10 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
         if options.get("id_column") is None and last_id.lower() in _TOTAL_ROW_IDS:
             raise InvalidInputError(
                 f"{description} ends with a row {last_id!r}. Remove it if it is a summary, "
-                f"or set id_column={selection.id_index} to read it as data."
+                f"or set id_column={reader.id_index} to read it as data."
             )
 
-    reader = selection.create_reader(description, None, 64, read_blocks)
-    if layout.number_format.has_decimal_commas:
-        reader.number_marks.add(",")
-    _apply_header(reader, layout, options)
-    return reader
-
-
-def _apply_header(reader: MatrixReader, layout: TextLayout, options: ReadSettings) -> None:
-    """Make the columns bare without a header, or record which match must prove an ambiguous one."""
-    if layout.names is None:
-        reader.column_names = reader.row_id_name = None
-        reader.is_headerless_text = True
-        # numpy.savetxt writes an array, and a single column has no room for IDs.
-        if options.get("header") is None or layout.field_count == 1:
-            reader.unproven_rows = None
-    elif layout.header_ambiguity and options.get("is_weights") and all(map(is_label, layout.names)):
-        reader.unproven_rows = layout.header_ambiguity  # As a comment, it would leave the same values.
-    else:
-        reader.unproven_columns = layout.header_ambiguity
+    return reader.set_pass(None, read_blocks)
 
 
 def _decode_stream(stream: io.BufferedReader, default_encoding: str) -> TextIO:
@@ -186,44 +168,33 @@ def _read_segments(
 class _SegmentParser:
     """Converts segments independently of each other, on any thread."""
 
-    def __init__(
-        self, reader: MatrixReader, layout: TextLayout, converter: ValueConverter, options: ReadSettings
-    ) -> None:
+    def __init__(self, layout: TextLayout, converter: ValueConverter, options: ReadSettings) -> None:
+        reader, names = layout.reader, layout.names or []
         self._replacer = reader.substitutes and CellReplacer(reader.substitutes, layout.number_format.decimal)
         # Empty rows may be a spreadsheet's padding, so fill_missing alone does not make them data.
         self._fills_empty_rows = reader.fill_value is not None and options.get("skip_empty_rows") is False
         self._description = reader.description
-        self._number_marks = reader.number_marks
-        self._options = options
-        self._layout = layout
-        self._converter = converter
-        self._is_value = np.zeros(layout.field_count, bool)
-        self._is_value[layout.selection.value_indexes] = True
-        self._used_indexes = [
-            index
-            for index, name in zip(layout.selection.value_indexes, layout.selection.value_names, strict=True)
-            if name not in reader.unused_names
-        ]
-        names = layout.names or []
+        self._layout, self._converter, self._options = layout, converter, options
+        self._is_value = np.isin(np.arange(layout.field_count), reader.value_indexes)
         self._checks_numeric_header = (
             sum(map(len, names)) >= _MIN_REPEATED_HEADER_LENGTH
-            and not any(is_label(names[index]) for index in self._used_indexes)
+            and not any(is_label(names[index]) for index in layout.used_indexes)
             and options.get("row_count") is None
         )
 
     def parse_segment(self, segment: tuple[int, str]) -> tuple[IntegerBlock, list[str], Callable[[int], Any]]:
         """Return the values, the row IDs, and a function that gives the text of any column."""
-        layout, selection = self._layout, self._layout.selection
+        layout, reader = self._layout, self._layout.reader
         cells, line_numbers = self._split_plain_lines(*segment) or self._split_records(*segment)
         row_starts = np.arange(len(line_numbers)) * layout.field_count
 
         def get_column(index: int, cells: Any = cells) -> Any:
             return pc.utf8_trim_whitespace(cells.take(row_starts + index))
 
-        row_ids = [] if selection.id_index is None else get_column(selection.id_index).to_pylist()
+        row_ids = [] if reader.id_index is None else get_column(reader.id_index).to_pylist()
         locate = partial(self._locate_cell, line_numbers, row_ids)
-        if selection.id_index is not None:
-            self._check_row_ids(cells, row_ids, partial(locate, index=selection.id_index))
+        if reader.id_index is not None:
+            self._check_row_ids(cells, row_ids, partial(locate, index=reader.id_index))
         elif self._checks_numeric_header:
             self._check_repeated_header(get_column, line_numbers)
         for index in layout.empty_columns:
@@ -243,19 +214,16 @@ class _SegmentParser:
             cells = self._replacer.replace_cells(cells, len(line_numbers))
 
         def locate_value(row: int, column: int) -> str:
-            return locate(row, selection.value_indexes[column])
+            return locate(row, reader.value_indexes[column])
 
-        shape = len(line_numbers), len(selection.value_indexes)
+        shape = len(line_numbers), len(reader.value_indexes)
         if check_dots(cells, shape[1], layout.number_format, locate_value):
-            self._number_marks.add(".")
-        return (
-            parse_cells(cells, shape, layout.number_format, self._converter, locate_value),
-            row_ids,
-            get_column,
-        )
+            reader.number_marks.add(".")
+        block = parse_cells(cells, shape, layout.number_format, self._converter, locate_value)
+        return block, row_ids, get_column
 
     def _check_row_ids(self, cells: Any, row_ids: list[str], locate: Callable[[int], str]) -> None:
-        names, id_name = self._layout.names, self._layout.selection.id_name
+        names, id_name = self._layout.names, self._layout.reader.row_id_name
         if "" in row_ids:
             location = locate(row_ids.index(""))
             raise InvalidInputError(f"{location}: missing row ID. Fill it in or remove the row.")
@@ -318,7 +286,7 @@ class _SegmentParser:
                     if layout.skips_empty_rows or len(record) < 2 <= field_count:
                         continue
                     if not self._fills_empty_rows:
-                        location = self._locate_cell([line_number], [], 0, layout.selection.value_indexes[0])
+                        location = self._locate_cell([line_number], [], 0, layout.reader.value_indexes[0])
                         raise InvalidInputError(
                             f"{location}: missing value, in a row of empty cells. Set skip_empty_rows=True "
                             "if such rows are not data, or else skip_empty_rows=False and fill_missing."
@@ -340,8 +308,8 @@ class _SegmentParser:
         if len(rows) > 1 and all(
             len(row) >= self._layout.field_count
             and not any(map(str.strip, row[self._layout.field_count :]))
-            and not any(is_label(row[index].strip()) for index in self._used_indexes)
-            and any(row[index].strip() for index in self._used_indexes)
+            and not any(is_label(row[index].strip()) for index in self._layout.used_indexes)
+            and any(row[index].strip() for index in self._layout.used_indexes)
             for row in rows
         ):
             raise InvalidInputError(

@@ -4,7 +4,7 @@ import re
 from itertools import pairwise
 
 from privmm.client.formats.text.numbers import is_label
-from privmm.client.formats.text.records import Record
+from privmm.client.formats.text.quoting import Record
 from privmm.errors import InvalidInputError
 
 _SPLIT_NUMBER_PATTERN = re.compile(r"(.*\s)?[-+]?\d+,\d+|[-+]?\d{1,3} \d{3}([.,]\d+)?")
