@@ -22,11 +22,11 @@ from privmm.cli.options import (
     json_option,
 )
 from privmm.cli.output import format_size, format_time, print_json, print_line, print_record, print_records
+from privmm.config import Endpoint
 
 if TYPE_CHECKING:
     from privmm.client import Client
     from privmm.client.backup import BackupSummary
-    from privmm.config import Endpoint
     from privmm.deploy.local.settings import LocalOptions
 
 group = click.Group("cluster", help="Create, start, stop and inspect a cluster.")
@@ -73,7 +73,7 @@ def _check_local_fleet(directory: Path, options: "LocalOptions") -> None:
 @_settings_options
 def initialize_cluster(
     directory: Path,
-    addresses: "tuple[Endpoint, ...]",
+    addresses: tuple[Endpoint, ...],
     bind_host: str | None,
     etcd_urls: tuple[str, ...],
     etcd_credential: Path | None,

@@ -19,11 +19,11 @@ from privmm.cli.options import (
     load_node_config,
 )
 from privmm.cli.output import print_line
+from privmm.config import CoordinatorConfig, Endpoint
 from privmm.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from privmm.client import Client
-    from privmm.config import Endpoint
     from privmm.protocol.operations_api import RetirementStatus
 
 _DRAIN_POLL_INTERVAL_S = 1.0
@@ -51,7 +51,6 @@ _config_options = combine_options(
 @add_option("--shard-memory", "shard_memory_bytes", type=SIZE, help="Replaces shard_memory_bytes.")
 def run_coordinator(config: Path, **overrides: Any) -> None:
     """Run one coordinator until SIGTERM."""
-    from privmm.config import CoordinatorConfig
     from privmm.deploy import coordinator as node
     from privmm.machine import raise_file_limit
 
@@ -64,7 +63,7 @@ def run_coordinator(config: Path, **overrides: Any) -> None:
 @click.option("--name", help="Default: the next coordinator-<index>.")
 @click.option("--hosts-etcd", is_flag=True, help="Also host an etcd member, as when replacing one that did.")
 @directory_option
-def add_coordinator(address: "Endpoint", name: str | None, hosts_etcd: bool, directory: Path) -> None:
+def add_coordinator(address: Endpoint, name: str | None, hosts_etcd: bool, directory: Path) -> None:
     """Write the directory of a further coordinator, and print its path."""
     from privmm.deploy.deployment import Deployment
     from privmm.deploy.remote_settings import check_endpoints
@@ -198,7 +197,6 @@ def recover_coordinator(config: Path, data_directory: Path | None) -> None:
 
     Run it on one surviving coordinator's machine, with the settings of `privmm coordinator run`.
     """
-    from privmm.config import CoordinatorConfig
     from privmm.deploy.etcd.member import force_recovery
 
     force_recovery(load_node_config(config, "coordinator", CoordinatorConfig, data_directory=data_directory))

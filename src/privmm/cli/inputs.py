@@ -27,21 +27,8 @@ _SCORING_FLAGS = {
     "match_by_position": "--match-by-position",
     "allow_duplicate_ids": "--allow-duplicate-ids",
 }
-_UNTYPED_OPTIONS = (
-    "header",
-    "id_column",
-    "ignore_columns",
-    "skip_rows",
-    "skip_empty_rows",
-    "row_names",
-    "raw_values",
-    "column_names",
-    "row_ids",
-    "partition_columns",
-    "allow_duplicate_ids",
-    "row_count",
-    "require_all_chunks",
-)
+_TEXT_OPTIONS = ("long", "delimiter", "decimal", "thousands", "encoding", "dataset", "fill_missing", "sha256")
+"""The value of any other reader option may be a Python literal."""
 
 
 class PathOrUrlType(click.Path):
@@ -76,7 +63,7 @@ def _parse_reader_options(
                 f"{text!r} is not KEY=VALUE with a key of {', '.join(ReadOptions.__annotations__)}"
             )
         value: Any = value_text
-        if key in _UNTYPED_OPTIONS:
+        if key not in _TEXT_OPTIONS:
             with contextlib.suppress(ValueError, SyntaxError):
                 value = ast.literal_eval({"true": "True", "false": "False"}.get(value_text, value_text))
         if key == "ignore_columns":

@@ -4,15 +4,14 @@ import os
 import re
 from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import Any, TypeVar
 
 import click
+import msgspec
 
+from privmm.config import ConfigT, Endpoint, load_config
 from privmm.errors import InvalidInputError
 from privmm.paths import parse_local_path
-
-if TYPE_CHECKING:
-    from privmm.config import ConfigT, Endpoint
 
 FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
 Decorator = Callable[[FunctionT], FunctionT]
@@ -42,7 +41,7 @@ class _SizeType(click.ParamType[int]):
         return int(float(number) * (1024 if is_binary else 1000) ** " kmgt".index(prefix or " "))
 
 
-class _AddressType(click.ParamType["Endpoint"]):
+class _AddressType(click.ParamType[Endpoint]):
     name = "host:port"
 
     def split_envvar_value(self, value: str) -> list[str]:
@@ -50,9 +49,7 @@ class _AddressType(click.ParamType["Endpoint"]):
 
     def convert(
         self, value: Any, parameter: click.Parameter | None, context: click.Context | None
-    ) -> "Endpoint":
-        from privmm.config import Endpoint
-
+    ) -> Endpoint:
         match = re.fullmatch(r"(?:([A-Za-z0-9._-]+)|\[([0-9A-Fa-f:.]+)\])(?::([0-9]+))?", value)
         port = int(match[3] or DEFAULT_PORT) if match else 0
         if match is None or not 0 < port <= _MAX_PORT:
@@ -86,12 +83,8 @@ def get_default_directory() -> Path:
     return Path(os.environ.get("XDG_DATA_HOME") or Path.home() / ".local/share") / "privmm/cluster"
 
 
-def load_node_config(path: Path, role: str, config_type: "type[ConfigT]", **overrides: object) -> "ConfigT":
+def load_node_config(path: Path, role: str, config_type: type[ConfigT], **overrides: object) -> ConfigT:
     """Load a configuration file, or the one in a node's directory, and apply the overrides that are set."""
-    import msgspec
-
-    from privmm.config import load_config
-
     config = load_config(path / f"{role}.toml" if path.is_dir() else path, config_type)
     changes = {key: value for key, value in overrides.items() if value not in (None, [])}
     fields = msgspec.structs.asdict(config) | {

@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+from concurrent.futures import CancelledError
 from typing import TYPE_CHECKING, Any
 
 import click
@@ -15,12 +16,7 @@ from privmm.cli.inputs import (
     pop_scoring_options,
     report_fixed_point,
 )
-from privmm.cli.options import (
-    POSITIVE_NUMBER,
-    add_option,
-    combine_options,
-    fleet_options,
-)
+from privmm.cli.options import POSITIVE_NUMBER, add_option, combine_options, fleet_options
 from privmm.cli.output import format_shape, print_line
 from privmm.errors import InvalidInputError, JobFailedError
 
@@ -31,6 +27,9 @@ if TYPE_CHECKING:
 
 deadline_option = add_option(
     "--deadline-s", type=POSITIVE_NUMBER, default=43200.0, help="A job fails this long after its submission."
+)
+output_option = add_option(
+    "--output", "-o", type=PathOrUrlType(), required=True, help="A .npy, .parquet, .csv or .tsv file."
 )
 as_float_option = add_option(
     "--as-float",
@@ -86,9 +85,7 @@ run_options = combine_options(
 @click.command("multiply")
 @click.argument("a", type=PathOrUrlType(exists=True))
 @click.argument("b", type=PathOrUrlType(exists=True))
-@add_option(
-    "--output", "-o", type=PathOrUrlType(), required=True, help="A .npy, .parquet, .csv or .tsv file."
-)
+@output_option
 @add_input_options("a")
 @add_input_options("b", "--fractional-bits", "b_fractional_bits")
 @run_options
@@ -116,14 +113,11 @@ def multiply_files(
     is_interactive = sys.stderr.isatty()
     with (
         open_client(**arguments) as client,
-        open_temporary_job(client, a, b, scoring, deadline_s, explain_errors, is_interactive) as (
-            job,
-            matrices,
-        ),
+        open_temporary_job(client, a, b, scoring, deadline_s, explain_errors, is_interactive) as opened,
     ):
+        job, matrices = opened
         list(as_completed([job], progress=is_interactive))
         save_product(job, output, scoring.as_float, (get_stem(a), get_stem(b)))
-    print_line(f"Wrote the {format_shape(job.shape)} product to {output}.")
     if notice := describe_lost_ids(matrices[0], get_suffix(output), bool(scoring.missing_weights)):
         print_line(add_flag_hint(f"The features {notice}.", "a"), is_diagnostic=True)
     error, name = max(
@@ -134,12 +128,11 @@ def multiply_files(
 
 
 def save_product(job: "Job", path: "Location", as_float: bool, names: tuple[str, str] | None = None) -> None:
-    from concurrent.futures import CancelledError
-
     try:
         job.save(path, as_float=as_float, names=names)
     except CancelledError as error:
         raise JobFailedError(str(error)) from error
+    print_line(f"Wrote the {format_shape(job.shape)} product to {path}.")
 
 
 def _check_inputs(a: "Location", b: "Location", scoring: "ScoringOptions") -> None:

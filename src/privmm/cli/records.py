@@ -7,13 +7,14 @@ import click
 
 from privmm.cli.connection import pass_client
 from privmm.cli.inputs import PathOrUrlType, add_input_options, explain_flags, pop_input_options
-from privmm.cli.options import add_option, json_option
+from privmm.cli.options import json_option
 from privmm.cli.output import format_shape, format_time, print_line, print_record, print_records
 from privmm.cli.products import (
     allow_duplicate_ids_option,
     as_float_option,
     deadline_option,
     match_by_position_option,
+    output_option,
     result_bits_option,
     save_product,
     tolerance_option,
@@ -69,16 +70,12 @@ def show_job(client: "Client", job_id: str, as_json: bool) -> None:
 
 @job_group.command("save")
 @click.argument("job_id")
-@add_option(
-    "--output", "-o", type=PathOrUrlType(), required=True, help="A .npy, .parquet, .csv or .tsv file."
-)
+@output_option
 @as_float_option
 @pass_client
 def save_job(client: "Client", job_id: str, output: "Location", as_float: bool) -> None:
     """Wait for a job, and write its product to a file."""
-    job = client.get_job(job_id)
-    save_product(job, output, as_float)
-    print_line(f"Wrote the {format_shape(job.shape)} product to {output}.")
+    save_product(client.get_job(job_id), output, as_float)
 
 
 @job_group.command("cancel")
@@ -117,15 +114,9 @@ def upload_matrix(
     from privmm.client.formats import get_stem
 
     options = {"allow_duplicate_ids": arguments["allow_duplicate_ids"]} | pop_input_options(arguments)
+    options |= {"name": name or get_stem(path), "overwrite": overwrite}
     with explain_flags(""):
-        matrix = client.upload(
-            path,
-            name=name or get_stem(path),
-            overwrite=overwrite,
-            progress=sys.stderr.isatty(),
-            **options,
-        )
-    print_record(matrix, as_json)
+        print_record(client.upload(path, progress=sys.stderr.isatty(), **options), as_json)
 
 
 @matrix_group.command("list")
