@@ -17,7 +17,6 @@ def test_behind_a_thin_uplink_both_peer_paths_are_chosen_and_move_under_twice_th
     choice = plan_product(BATCH, THIN_UPLINK)
     assert choice.workload.paths == Paths(is_dealt=True, is_collected=True)
     assert choice.estimate.share_bytes + choice.estimate.piece_bytes < 2 * PRODUCT_BYTES
-    assert "limited by the coordinators" in choice.reason
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ from privmm.cli.inputs import (
     pop_scoring_options,
 )
 from privmm.cli.options import POSITIVE_INTEGER, SIZE, add_option, json_option
-from privmm.cli.output import format_time, print_json, print_line, print_records
+from privmm.cli.output import format_time, print_bottleneck, print_json, print_line, print_records
 from privmm.cli.products import run_options
 from privmm.errors import PrivmmError
 
@@ -171,6 +171,7 @@ def show_batch(client: "Client", batch_id: str | None, as_json: bool) -> None:
     }
     for index in range(status.part_count):
         print_line(f"Part {index}/{status.part_count}: {descriptions.get(index, 'not started')}")
+    print_bottleneck(status)
     for line in describe_failures(status):
         print_line(line)
     if status.failed_count:

@@ -1,7 +1,7 @@
 """The text of a batch's estimate, summary and failures."""
 
 from privmm.cli.inputs import add_flag_hint, report_fixed_point
-from privmm.cli.output import format_duration, format_examples, format_size, print_line
+from privmm.cli.output import format_duration, format_examples, format_size, print_bottleneck, print_line
 from privmm.client.batch.estimate import BatchEstimate
 from privmm.client.batch.plan import BatchPlan
 from privmm.client.batch.summary import BatchSummary
@@ -70,6 +70,7 @@ def print_summary(plan: BatchPlan, summary: BatchSummary) -> None:
         f"{format_size(summary.sent_bytes + summary.received_bytes)} with workers"
         + (f", which sent each other {format_size(summary.peer_bytes)}." if summary.peer_bytes else ".")
     )
+    print_bottleneck(summary)
     # The coordinators also served the other parts, which are assumed to be of this size and concurrent.
     part_note = ", for all running parts" if plan.part_count > 1 else ""
     print_line(

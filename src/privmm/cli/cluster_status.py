@@ -8,12 +8,12 @@ from privmm.cli.output import (
     format_examples,
     format_quantity,
     format_size,
+    print_bottleneck,
     print_line,
     print_records,
 )
 from privmm.protocol.batch_api import BatchInfo
 from privmm.protocol.operations_api import ClusterStatus, CoordinatorInfo, Overview, WorkerInfo
-from privmm.protocol.status_api import BatchRow
 
 
 def print_overview(overview: Overview) -> None:
@@ -38,6 +38,7 @@ def print_overview(overview: Overview) -> None:
     if (speed := status.workload.macs_per_second) and status.workload.backlog_macs:
         backlog = format_duration(status.workload.backlog_s)
         print_line(f"Backlog: {backlog} at {format_quantity(speed, 'MAC/s')}")
+    print_bottleneck(status)
     print_line(
         f"Collusion threshold: {status.collusion_threshold}; "
         f"a private job needs {2 * status.collusion_threshold + 1} active workers"
@@ -54,7 +55,7 @@ def _join_counts(counts: Mapping[Any, int]) -> str:
     return ", ".join(f"{count} {state}" for state, count in counts.items())
 
 
-def _print_batches(batches: list[BatchRow]) -> None:
+def _print_batches(batches: list[BatchInfo]) -> None:
     columns = {
         "BATCH": lambda batch: batch.id,
         "STATE": lambda batch: batch.state,
@@ -63,6 +64,7 @@ def _print_batches(batches: list[BatchRow]) -> None:
         "FAILED": lambda batch: batch.failed_count,
         "PER HOUR": lambda batch: f"{rate:.1f}" if (rate := batch.estimate.products_per_hour) else "",
         "LEFT": lambda batch: format_duration(left_s) if (left_s := batch.estimate.remaining_s) else "",
+        "BOTTLENECK": lambda batch: batch.bottleneck or "",
         "NAME": lambda batch: batch.name,
     }
     print_records(batches, columns, as_json=False)

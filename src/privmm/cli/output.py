@@ -53,6 +53,12 @@ def print_record(record: object, as_json: bool) -> None:
             print_line(f"{key}: {format_time(value) if key.endswith('_at') else value}")
 
 
+def print_bottleneck(record: Any) -> None:
+    """`record` is a cluster's status, a batch's status or a batch's summary."""
+    if record.bottleneck:
+        print_line(f"Bottleneck: the {record.bottleneck}. To go faster, {record.bottleneck_advice}.")
+
+
 def format_time(timestamp: float) -> str:
     return f"{datetime.datetime.fromtimestamp(timestamp, datetime.UTC):%Y-%m-%d %H:%M:%S}Z"
 

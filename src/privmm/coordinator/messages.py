@@ -202,6 +202,8 @@ class FleetReport(Message, frozen=True):
     shard_memory_bytes: int
     is_settled: bool
     """Whether the shards and workers have had the time to reach this scheduler."""
+    block_counts: dict[str, tuple[int, int]] = msgspec.field(default_factory=dict)
+    """As in Telemetry."""
 
 
 class SchedulerIsolated(Message, frozen=True):

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from privmm.protocol.batch_api import Bottleneck
 from privmm.protocol.counters import Counters
 from privmm.protocol.operations_api import PeerRoleState
 
@@ -30,6 +31,7 @@ class WorkerReport(msgspec.Struct):
     peer_roles: PeerRoleState = "none"
     is_local: bool = False
     """Whether it connects from the leader's own machine."""
+    busy_s: float = 0.0
 
 
 def count_peers(workers: Sequence[WorkerReport]) -> int:
@@ -55,6 +57,11 @@ class Telemetry(msgspec.Struct):
     """By run ID: the rows that a streamed job's consumer has read."""
     delay_causes: dict[str, str] = {}
     """By run ID: why a job makes no progress."""
+    wait_causes: dict[str, Bottleneck] = {}
+    """By run ID: who causes each of those delays."""
+    block_counts: dict[str, tuple[int, int]] = {}
+    """By run ID: the blocks that are being computed, and those that await their consumer."""
+    is_leader: bool = False
     shard_faults: dict[str, str] = {}
     """By shard: why it cannot work."""
     silent_epoch: int = 0

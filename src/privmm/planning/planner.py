@@ -210,11 +210,6 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
     if not is_within_limits(layout.a.range_count, layout.b.range_count, layout.a.part_count):
         raise build_limit_error(fleet)  # Subdividing `problem.previous` added ranges.
     a, b = problem.get_factors(best.transposed)
-    is_trusted_limit = (
-        estimate.limit == "trusted" or estimate.swinging_s > _PEER_PATH_PENALTY * estimate.worker_s
-    )
-    worker_limit = "worker links" if estimate.limit == "link" else "worker CPU"
-    limit = "the coordinators" if is_trusted_limit else worker_limit
     reason = (
         f"K, P, L = {code.splits} needs {code.recovery_threshold} pieces a stripe from "
         f"{fleet.usable_count} usable workers; {layout.block_count} stripes"
@@ -222,7 +217,7 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
         f"cached sharings: {'a' * bool(best.a_cached) + 'b' * bool(best.b_cached) or 'none'}; "
         f"{_describe_paths(best.workload.paths)}; "
         f"cheapest of {len(options)} plans, at an estimated {estimate.healthy_s:.3g} s and "
-        f"{(estimate.share_bytes + estimate.piece_bytes) / 1e6:.3g} MB a job, limited by {limit}; "
+        f"{(estimate.share_bytes + estimate.piece_bytes) / 1e6:.3g} MB a job; "
         f"{estimate.swinging_s:.3g} s on a swinging fleet, and "
         f"{estimate.degraded_s:.3g} s with a tenth lying and half slowed 3x"
     )

@@ -21,6 +21,7 @@ PAGE_PRODUCT_COUNT = 1000
 MAX_PAGE_COUNT = 10_000
 MAX_LISTED_PRODUCT_COUNT = 10_000
 PART_LEASE_S = 15.0
+BOTTLENECK_WINDOW_S = 30.0
 BATCH_ID_PATTERN = "[0-9A-Za-z_]{1,32}"
 BATCH_MATRIX_NAME_PATTERN = re.compile(
     rf"batch-(?P<id>{BATCH_ID_PATTERN})-(?P<name>.+)-[0-9a-f]{{24}}(?:[+-].*)?"
@@ -38,6 +39,13 @@ ProductState = Literal["failed", "pending", "succeeded"]
 """In the order of display."""
 PartState = Literal["running", "finished", "interrupted"]
 BatchState = Literal["running", "succeeded", "failed", "incomplete"]
+Bottleneck = Literal["workers", "coordinators", "client"]
+
+BOTTLENECK_ADVICE: dict[Bottleneck | None, str] = {
+    "workers": "add workers, or give them more cores or faster links",
+    "coordinators": "add coordinators, or give them more cores, shard memory or faster links",
+    "client": "add clients with --part, or give the client more cores, faster storage or a faster link",
+}
 
 
 def have_common_products(part: tuple[int, int], other_part: tuple[int, int]) -> bool:
@@ -91,6 +99,8 @@ class PartProgress(msgspec.Struct, frozen=True, kw_only=True):
     """The first group of left factors that the part has not finished."""
     claimed_keys: Keys = []
     """The shared left factors that the part is uploading. A claim of another running part is not granted."""
+    bottleneck: Bottleneck | None = None
+    """For most of the run so far."""
 
 
 class PartIdentity(msgspec.Struct, frozen=True, kw_only=True):
@@ -140,6 +150,13 @@ class PartStatus(Reply, frozen=True, kw_only=True):
     progress: PartProgress
 
 
+class BatchEstimate(Reply, frozen=True):
+    progress: float
+    """From 0 to 1. It counts failed products, and the finished parts of unfinished ones."""
+    products_per_hour: float | None = None
+    remaining_s: float | None = None
+
+
 class BatchInfo(Reply, frozen=True, kw_only=True):
     """Counts the latest run of each part. "incomplete" means that a part is interrupted or unstarted."""
 
@@ -159,6 +176,10 @@ class BatchInfo(Reply, frozen=True, kw_only=True):
     """The first of them."""
     started_at: float
     updated_at: float
+    estimate: BatchEstimate = BatchEstimate(0.0)
+    bottleneck: Bottleneck | None = None
+    """In the last BOTTLENECK_WINDOW_S of a running batch, and for most of the time of an ended one."""
+    bottleneck_advice: str | None = None
 
 
 class BatchStatus(BatchInfo, frozen=True, kw_only=True):

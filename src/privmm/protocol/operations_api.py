@@ -7,8 +7,9 @@ import msgspec
 from privmm.config import CollusionThreshold, Endpoint, HolderRatio, Policy
 from privmm.planning.paths import DataPath
 from privmm.protocol.api import JobState, Reply, Request
+from privmm.protocol.batch_api import BatchInfo, Bottleneck
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
-from privmm.protocol.status_api import BatchRow, JobPhase, JobRow, Workload
+from privmm.protocol.status_api import JobPhase, JobRow, Workload
 
 HOLD_LIFETIME_S = 300.0
 MAX_RESTORE_ENTRY_COUNT = 120
@@ -217,7 +218,10 @@ class ClusterStatus(Reply, frozen=True, kw_only=True):
     """How many workers the running fleet controllers launch once a job is queued."""
     phase_counts: dict[JobPhase, int] = msgspec.field(default_factory=dict)
     workload: Workload = Workload()
-    batches: list[BatchRow] = msgspec.field(default_factory=list)
+    bottleneck: Bottleneck | None = None
+    """What limits the present work. None without any."""
+    bottleneck_advice: str | None = None
+    batches: list[BatchInfo] = msgspec.field(default_factory=list)
     """The running batches, the unresolved ones, and the five others that ended last."""
     batch_count: int = 0
 

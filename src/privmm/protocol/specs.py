@@ -112,3 +112,5 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     """Its CPU time for each payload byte that it sends or receives. 0 until measured."""
     has_peer_port: bool = False
     """Whether it can be a dealer and a collector."""
+    busy_s: Rate = 0.0
+    """For how long it has computed or used its link, since it started."""

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from privmm.protocol.api import JobStatus, Reply, Request
-from privmm.protocol.batch_api import MAX_CAUSE_LENGTH, BatchInfo
+from privmm.protocol.batch_api import MAX_CAUSE_LENGTH, BatchEstimate, Bottleneck
 
 MAX_HISTORY_S = 24 * 3600.0
 MAX_PAGE_SIZE = 100
@@ -32,13 +32,6 @@ class ThroughputInterval(Reply, frozen=True):
     macs_per_second: float
 
 
-class BatchEstimate(Reply, frozen=True):
-    progress: float
-    """From 0 to 1. It counts failed products, and the finished parts of unfinished ones."""
-    products_per_hour: float | None = None
-    remaining_s: float | None = None
-
-
 class Workload(Reply, frozen=True, kw_only=True):
     macs_per_second: float | None = None
     """The present speed, over the time in which there was work. None until some of it has finished."""
@@ -48,11 +41,12 @@ class Workload(Reply, frozen=True, kw_only=True):
     """The backlog at the present speed. Without a speed, the time for which it has waited."""
     batches: dict[str, BatchEstimate] = msgspec.field(default_factory=dict)
     """By ID, for the running batches."""
+    bottleneck: Bottleneck | None = None
+    """In the last BOTTLENECK_WINDOW_S. None without work."""
+    batch_bottlenecks: dict[str, Bottleneck | None] = msgspec.field(default_factory=dict)
+    worker_busy_fraction: float | None = None
+    """The part of that time in which a cell's busiest necessary worker computed or used its link."""
     history: list[ThroughputInterval] = msgspec.field(default_factory=list)
-
-
-class BatchRow(BatchInfo, frozen=True, kw_only=True):
-    estimate: BatchEstimate
 
 
 class JobRow(JobStatus, frozen=True, kw_only=True):

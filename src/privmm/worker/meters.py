@@ -52,8 +52,11 @@ class TrafficCostMeter:
         self._rate = RateMeter()
         self._size_bytes = self._payload_count = 0
         self._thread_time_s = 0.0
+        self.total_bytes = [0, 0]
+        """Received and sent."""
 
-    def add_payload(self, size_bytes: int) -> None:
+    def add_payload(self, size_bytes: int, is_sent: bool = False) -> None:
+        self.total_bytes[is_sent] += size_bytes
         self._size_bytes += size_bytes
         self._payload_count += 1
 

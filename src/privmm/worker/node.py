@@ -23,6 +23,7 @@ from privmm.protocol.identity import load_identity
 from privmm.protocol.specs import ShareSpec, WorkerStatus
 from privmm.runtime import configure_logging, keep_freed_buffers, run_service, run_until_stopped
 from privmm.worker.budgets import choose_budgets
+from privmm.worker.busy_time import BusyMeter
 from privmm.worker.connector import Connector, CoordinatorConnection
 from privmm.worker.meters import LinkMeter, TrafficCostMeter
 from privmm.worker.peers.author import Author
@@ -37,6 +38,8 @@ from privmm.worker.state import WorkerState, WorkerTask
 
 _DRAIN_TIMEOUT_S = 20.0
 _DRAIN_POLL_INTERVAL_S = 0.01
+_BUSY_REPORT_INTERVAL_S = 1.0
+"""A task or a tile that ends this long after the last report of the busy time causes the next."""
 _logger = logging.getLogger(__name__)
 
 
@@ -60,6 +63,7 @@ class Worker:
         self._cancellations: dict[WorkerTask, threading.Event] = {}
         """Of the running tasks."""
         self.link, self._traffic_cost = LinkMeter(), TrafficCostMeter()
+        self._busy_time = BusyMeter(time.monotonic())
         self.peers = self.network_type(config, self.connector.shards, self._traffic_cost)
         self.peers.add_role(Dealer(self.peers, self._budgets.memory_bytes))
         self.peers.add_role(Recipient(self.peers, self, self._budgets.memory_bytes, random.Random()))
@@ -115,6 +119,7 @@ class Worker:
             self._is_draining,
             self._traffic_cost.get_cpu_s_per_byte(),
             has_peer_port=self.peers.endpoint.port is not None,
+            busy_s=self._busy_time.busy_s,
         )
 
     def needs_tiles(self, spec: ShareSpec, tiles: range) -> bool:
@@ -130,13 +135,14 @@ class Worker:
         return piece
 
     def send_piece(self, shard: str, task: commands.Task, piece: Bytes) -> None:
-        self._traffic_cost.add_payload(piece.nbytes)
+        self._traffic_cost.add_payload(piece.nbytes, is_sent=True)
         self.connector.shards[shard].send_payload(messages.Piece(task.cell_id), piece.data)
 
     # The WorkerState's other actions.
 
     def start_computation(self, task: WorkerTask, a: Residues, b: PackedMatrix) -> None:
         cancelled = self._cancellations[task] = threading.Event()
+        self._busy_time.count_computations(1, time.monotonic())
 
         def compute_timed_piece() -> tuple[Bytes, float]:
             started_at = time.monotonic()
@@ -144,7 +150,9 @@ class Worker:
 
         def finish_computation(future: asyncio.Future[tuple[Bytes, float]]) -> None:
             del self._cancellations[task]
+            self._busy_time.count_computations(-1, time.monotonic())
             self._state.finish_computation(task, *future.result())
+            self._report_busy_time(_BUSY_REPORT_INTERVAL_S)
 
         self._loop.run_in_executor(self._executor, compute_timed_piece).add_done_callback(finish_computation)
 
@@ -205,6 +213,7 @@ class Worker:
             case messages.Tile(spec, tile_index) if payload:
                 self._traffic_cost.add_payload(payload.nbytes)
                 self.store_tile(spec, tile_index, payload)
+                self._report_busy_time(_BUSY_REPORT_INTERVAL_S)
             case messages.Grant(cell_id):
                 self._state.receive_grant(cell_id)
             case messages.Peers(name):
@@ -245,6 +254,11 @@ class Worker:
             # Idle workers report at the same wall time, which costs the scheduler a third of the CPU time.
             idle_delay_s = 0.1 + -(time.time() + 0.1) % messages.IDLE_STATUS_INTERVAL_S
             await asyncio.sleep(messages.STATUS_INTERVAL_S if self._state.tasks else idle_delay_s)
+            self._report_busy_time()
+
+    def _report_busy_time(self, min_interval_s: float = 0.0) -> None:
+        if (now := time.monotonic()) >= self._busy_time.interval_started_at + min_interval_s:
+            self._busy_time.end_interval(self._traffic_cost.total_bytes, self.link.get_rate(), now)
             self._state.report_status()
 
 

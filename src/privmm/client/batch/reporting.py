@@ -6,7 +6,10 @@ A product has succeeded once the ledger has recorded it, so an interrupted run r
 import asyncio
 import concurrent.futures
 import contextlib
+import math
 import threading
+import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -23,11 +26,14 @@ from privmm.client.connection import CLEANUP_TIMEOUT_S, Connection
 from privmm.client.transport import create_path
 from privmm.errors import PrivmmError
 from privmm.protocol.batch_api import (
+    BOTTLENECK_WINDOW_S,
     MAX_CAUSE_LENGTH,
     MAX_FILE_NAME_LENGTH,
     MAX_REJECTED_NAME_COUNT,
     PAGE_PRODUCT_COUNT,
     PART_LEASE_S,
+    BatchStatus,
+    Bottleneck,
     FailureCause,
     PartIdentity,
     PartProgress,
@@ -69,6 +75,8 @@ class PartReporter:
         self._batch_id, self._is_joining = ledger.batch_id, plan.part_count > 1 and not plan.options.batch_id
         self._arbiter = RunArbiter(plan, ledger)
         self._takeover_error: TakeoverError | None = None
+        self._started_at = time.monotonic()
+        self._bottleneck_weights = Counter[Bottleneck]()
         self.covered_batch_ids: list[str] = []
         self.abort_run: Callable[[], None] = lambda: None
         """Called on another thread once another run has taken over the part."""
@@ -101,6 +109,22 @@ class PartReporter:
         with self._lock:
             self._progress = msgspec.structs.replace(self._progress, **fields)
 
+    @property
+    def bottleneck(self) -> Bottleneck | None:
+        return self._progress.bottleneck
+
+    def _poll_measurements(self) -> None:
+        """An early status covers less than a whole window, so it has less weight. A failure skips one."""
+        transport, path = self._connection.transport, create_path("batches", self._batch_id)
+        with contextlib.suppress(PrivmmError, TimeoutError):
+            status: BatchStatus = self._connection.run(
+                asyncio.wait_for(transport.request("GET", path, BatchStatus), REPORT_PERIOD_S)
+            )
+            if status.bottleneck:
+                weight = math.ceil(min(time.monotonic() - self._started_at, BOTTLENECK_WINDOW_S))
+                self._bottleneck_weights[status.bottleneck] += weight
+                self.update_progress(bottleneck=self._bottleneck_weights.most_common(1)[0][0])
+
     def send_report(self) -> PartReply:
         while conflict := (reply := self._connection.run(self._send_changes())).conflict:
             self._arbiter.resolve_conflict(conflict)
@@ -121,6 +145,7 @@ class PartReporter:
             while not stop.wait(REPORT_PERIOD_S):
                 try:
                     self.send_report()
+                    self._poll_measurements()
                 except TakeoverError as error:
                     self._takeover_error = error
                     self.abort_run()
@@ -161,6 +186,7 @@ class PartReporter:
             raise
         finally:
             stop.set()
+        self._poll_measurements()
         self.update_progress(state="finished")
         self.covered_batch_ids = self.send_report().covered_batch_ids
 

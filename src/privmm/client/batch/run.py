@@ -32,7 +32,7 @@ from privmm.client.scoring.preparation import Preparer
 from privmm.client.threads import ThreadPool
 from privmm.client.transport import NotFoundError, create_path
 from privmm.errors import ClusterUnavailableError, PrivmmError
-from privmm.protocol.batch_api import PART_LEASE_S
+from privmm.protocol.batch_api import BOTTLENECK_ADVICE, PART_LEASE_S
 
 Connector = Callable[[bool], AbstractContextManager[CoreClient]]
 """Gets whether there is anything to compute. It is not called if the cluster is not needed."""
@@ -172,6 +172,9 @@ class _Run:
         delete_shared_matrices(client, reporter.covered_batch_ids)
         summary.uploaded_bytes, summary.trusted_cpu_s = sum(matrices.uploaded_sizes), meter.cpu_s
         summary.notices = matrices.list_notices()
+        if summary.computed_count:
+            summary.bottleneck = reporter.bottleneck
+            summary.bottleneck_advice = BOTTLENECK_ADVICE.get(reporter.bottleneck)
         summary.local_cpu_s = self._mac_count / blas_speed.result()
 
     def _adopt_previous_run(self, client: CoreClient) -> None:

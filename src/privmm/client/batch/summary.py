@@ -8,6 +8,7 @@ import msgspec
 
 from privmm.client.core import CoreClient
 from privmm.errors import PrivmmError
+from privmm.protocol.batch_api import Bottleneck
 from privmm.protocol.operations_api import ClusterStatus
 
 SAMPLE_PERIOD_S = 10.0
@@ -40,6 +41,9 @@ class BatchSummary(msgspec.Struct, kw_only=True):
     """Pieces received from workers."""
     peer_bytes: int = 0
     """What workers sent each other."""
+    bottleneck: Bottleneck | None = None
+    """For most of the run. None if it computed nothing."""
+    bottleneck_advice: str | None = None
     trusted_cpu_s: float = 0.0
     """Of all coordinators during the run, so it includes other parts and other users' jobs."""
     client_cpu_s: float = 0.0

@@ -5,6 +5,7 @@ import logging
 import math
 import secrets
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from weakref import WeakKeyDictionary, WeakSet
 
@@ -211,8 +212,13 @@ class Term:
                 len(fleet.live_shards),
                 memory_bytes,
                 self._is_settled,
+                self._count_blocks(),
             )
         )
+
+    def _count_blocks(self) -> dict[str, tuple[int, int]]:
+        held_counts, jobs = Counter(self._held_runs.values()), self._scheduler.window.jobs.items()
+        return {key: (len(job.blocks) - held_counts[key], held_counts[key]) for key, job in jobs}
 
     def _schedule_advance(self) -> None:
         time_s = max(self._scheduler.advance_at, self._advanced_at + 2 * self._advance_duration_s)

@@ -86,6 +86,7 @@ class WorkerLinks:
                 worker.status.cpu_s_per_byte,
                 self._scheduler.peer_roles.get_state(worker),
                 is_local_connection(session.transport),
+                worker.status.busy_s,
             )
             for worker in fleet.workers.values()
             for session in [self.table.active[worker.key]]

@@ -73,7 +73,7 @@ class WorkerNetwork(RoleRouter):
 
     def send_to_shard(self, shard: str, message: Message, payload: memoryview | None = None) -> None:
         if connection := self._shards.get(shard):
-            self._count_payload(payload)
+            self._count_payload(payload, is_sent=True)
             connection.send_message(message) if payload is None else connection.send_payload(message, payload)
 
     def is_shard_writable(self, shard: str) -> bool:
@@ -85,7 +85,7 @@ class WorkerNetwork(RoleRouter):
         elif peer == self.peer:
             self._loop.call_soon(self.receive_frame, peer, message, payload)
         else:
-            self._count_payload(payload)
+            self._count_payload(payload, is_sent=True)
             self._get_link(peer).send_message(message, payload)
 
     def connect_peers(self, peers: Iterable[Peer]) -> None:
@@ -160,6 +160,6 @@ class WorkerNetwork(RoleRouter):
             self._links[peer] = PeerLink(peer, self, self._budgets[peer.name])
         return self._links[peer]
 
-    def _count_payload(self, payload: memoryview | None) -> None:
+    def _count_payload(self, payload: memoryview | None, is_sent: bool = False) -> None:
         if payload is not None:
-            self._traffic_cost.add_payload(payload.nbytes)
+            self._traffic_cost.add_payload(payload.nbytes, is_sent)

@@ -1,14 +1,23 @@
 """The status of a batch, from the last reports of its parts."""
 
 import time
+from collections import Counter
 from collections.abc import Mapping
 
 import msgspec
 
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog
-from privmm.protocol.batch_api import PART_LEASE_S, BatchState, BatchStatus, PartStatus
+from privmm.protocol.batch_api import (
+    BOTTLENECK_ADVICE,
+    PART_LEASE_S,
+    BatchEstimate,
+    BatchState,
+    BatchStatus,
+    PartStatus,
+)
 from privmm.protocol.failure_kinds import FailureGroups
+from privmm.protocol.status_api import Workload
 
 PROBLEM_LIFETIME_S = 24 * 3600.0
 
@@ -49,13 +58,16 @@ def describe_batch(catalog: Catalog, batch: BatchRecord) -> BatchStatus:
     state: BatchState = "running" if "running" in states else "incomplete"
     if states.count("finished") == batch.part_count:
         state = "failed" if failed_count or rejected_input_count else "succeeded"
+    succeeded_count = sum(item.succeeded_count for item in progresses)
+    bottlenecks = Counter(item.bottleneck for item in progresses if item.bottleneck)
+    bottleneck = max(bottlenecks, key=bottlenecks.__getitem__, default=None)
     return BatchStatus(
         id=batch.id,
         name=batch.name,
         state=state,
         part_count=batch.part_count,
         product_count=batch.product_count,
-        succeeded_count=sum(item.succeeded_count for item in progresses),
+        succeeded_count=succeeded_count,
         failed_count=failed_count,
         has_silent_part=any(item.progress.state == "running" and not is_running(item) for item in records),
         failures=FailureGroups(failure for item in progresses for failure in item.failures).list_groups(),
@@ -64,6 +76,25 @@ def describe_batch(catalog: Catalog, batch: BatchRecord) -> BatchStatus:
         started_at=min((part.started_at for part in parts), default=0.0),
         updated_at=max((part.updated_at for part in parts), default=0.0),
         parts=parts,
+        estimate=BatchEstimate(min(1.0, (succeeded_count + failed_count) / max(1, batch.product_count))),
+        bottleneck=bottleneck,
+        bottleneck_advice=BOTTLENECK_ADVICE.get(bottleneck),
+    )
+
+
+def add_measurements(batch: BatchStatus, workload: Workload) -> BatchStatus:
+    """Return `batch` with the leader's estimate and bottleneck, if it runs."""
+    if batch.state != "running" or (estimate := workload.batches.get(batch.id)) is None:
+        return batch
+    progress = max(batch.estimate.progress, estimate.progress)
+    if has_stopped_part(batch):  # No running part will compute the remaining products.
+        estimate = BatchEstimate(progress)
+    bottleneck = workload.batch_bottlenecks.get(batch.id) or batch.bottleneck
+    return msgspec.structs.replace(
+        batch,
+        estimate=msgspec.structs.replace(estimate, progress=progress),
+        bottleneck=bottleneck,
+        bottleneck_advice=BOTTLENECK_ADVICE.get(bottleneck),
     )
 
 

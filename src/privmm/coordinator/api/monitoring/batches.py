@@ -15,11 +15,13 @@ from privmm.coordinator.api.monitoring.batch_membership import (
     list_covered_batch_ids,
 )
 from privmm.coordinator.api.monitoring.batch_status import (
+    add_measurements,
     describe_batch,
     describe_batches,
     find_unresolved_batches,
     is_running,
 )
+from privmm.coordinator.api.monitoring.cluster_status import fetch_workload
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.reports import gather_worker_reports
 from privmm.coordinator.telemetry import count_peers, is_fleet_local
@@ -212,12 +214,13 @@ async def get_fleet_summary(call: Call) -> FleetSummary:
 async def list_batches(call: Call) -> list[BatchInfo]:
     """List batches, oldest first."""
     await call.api.catalog.synchronize()
+    workload = await fetch_workload(call.api)
     batches = sorted(describe_batches(call.api.catalog), key=lambda batch: batch.started_at)
-    return project_record(batches, list[BatchInfo])
+    return project_record([add_measurements(batch, workload) for batch in batches], list[BatchInfo])
 
 
 @routes.add("GET", "/v1/batches/{batch_id}")
 async def get_batch_status(call: Call, batch_id: str) -> BatchStatus:
     """Describe a batch, with its counts, causes of failure and parts."""
     await call.api.catalog.synchronize()
-    return require_batch(call.api.catalog, batch_id)
+    return add_measurements(require_batch(call.api.catalog, batch_id), await fetch_workload(call.api))

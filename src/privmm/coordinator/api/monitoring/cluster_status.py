@@ -6,14 +6,14 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Container, Iterator, Sequence
 from typing import get_args
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from privmm.coordinator.api.housekeeping import record_seen_nodes
 from privmm.coordinator.api.matrices import list_visible_matrices
 from privmm.coordinator.api.monitoring.batch_status import (
+    add_measurements,
     describe_batches,
     find_unresolved_batches,
-    has_stopped_part,
 )
 from privmm.coordinator.api.routing import ApiState, project_record
 from privmm.coordinator.context import Context
@@ -48,14 +48,14 @@ from privmm.metadata.records import (
     WorkerRecord,
 )
 from privmm.protocol.api import JobState
-from privmm.protocol.batch_api import BatchInfo, BatchStatus
+from privmm.protocol.batch_api import BOTTLENECK_ADVICE, BatchEstimate, BatchInfo, BatchStatus
 from privmm.protocol.operations_api import (
     ClusterStatus,
     CoordinatorInfo,
     WorkerInfo,
     WorkerState,
 )
-from privmm.protocol.status_api import BatchEstimate, BatchRow, Workload
+from privmm.protocol.status_api import Workload
 
 LOW_DISK_FRACTION = 0.05
 _ENDED_BATCH_COUNT = 5
@@ -237,20 +237,13 @@ def _find_problems(api: ApiState, status: ClusterStatus, reports: Sequence[NodeR
 
 def _list_batches(
     batches: list[BatchStatus], unresolved_ids: Container[str], workload: Workload
-) -> list[BatchRow]:
+) -> list[BatchInfo]:
     running = sorted((batch for batch in batches if batch.state == "running"), key=lambda batch: batch.id)
     ended = [batch for batch in batches if batch.parts and batch.state != "running"]
     unresolved = [batch for batch in ended if batch.id in unresolved_ids]
     others = [batch for batch in ended if batch.id not in unresolved_ids]
-    rows, stopped_ids = [], {batch.id for batch in running if has_stopped_part(batch)}
-    for batch in project_record(running + unresolved + others[:_ENDED_BATCH_COUNT], list[BatchInfo]):
-        progress = min(1.0, (batch.succeeded_count + batch.failed_count) / max(1, batch.product_count))
-        estimate = workload.batches.get(batch.id) if batch.state == "running" else None
-        estimate = replace(estimate, progress=max(progress, estimate.progress)) if estimate else None
-        if estimate and batch.id in stopped_ids:  # No running part will compute the remaining products.
-            estimate = BatchEstimate(estimate.progress)
-        rows.append(BatchRow(**asdict(batch), estimate=estimate or BatchEstimate(progress)))
-    return rows
+    listed = [add_measurements(batch, workload) for batch in running] + unresolved
+    return project_record(listed + others[:_ENDED_BATCH_COUNT], list[BatchInfo])
 
 
 def _find_batch_problems(batch: BatchStatus) -> Iterator[str]:
@@ -309,6 +302,8 @@ async def read_cluster_status(
         batch_problems=[text for batch in unresolved.values() for text in _find_batch_problems(batch)],
         failed_product_count=sum(batch.failed_count for batch in unresolved.values()),
         workload=workload,
+        bottleneck=workload.bottleneck,
+        bottleneck_advice=BOTTLENECK_ADVICE.get(workload.bottleneck),
         batches=_list_batches(batches, unresolved, workload),
         batch_count=len(batches),
     ), reports

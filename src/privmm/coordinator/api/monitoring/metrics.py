@@ -32,7 +32,7 @@ from privmm.coordinator.reports import (
 )
 from privmm.metadata.records import CoordinatorRecord, SharingSetRecord
 from privmm.protocol.authorization import IDENTITY_KEY
-from privmm.protocol.batch_api import BatchState
+from privmm.protocol.batch_api import BOTTLENECK_ADVICE, BatchState
 from privmm.protocol.identity import CA_FILE_NAME, CERTIFICATE_FILE_NAME, Identity
 from privmm.protocol.messages import PROTOCOL_VERSION
 from privmm.protocol.operations_api import ClusterStatus, Health
@@ -91,6 +91,7 @@ class _ApiCollector(Collector):
         for name, description, value in (
             ("sent_bytes", "Bytes sent to workers", totals.sent_bytes),
             ("received_bytes", "Bytes received from workers", totals.received_bytes),
+            ("peer_bytes", "Bytes that workers sent each other", totals.peer_bytes),
             ("accepted_pieces", "Pieces that passed verification", totals.accepted_piece_count),
             ("rejected_pieces", "Pieces that failed verification", totals.rejected_piece_count),
         ):
@@ -121,6 +122,12 @@ class _ApiCollector(Collector):
             ("failed_products", "Of unresolved batches", sum(batch.failed_count for batch in unresolved)),
         ]
         if self._leader_reports:
+            gauge = GaugeMetricFamily(
+                "privmm_bottleneck", "1 for what limits the present work", labels=["component", "advice"]
+            )
+            for component, advice in BOTTLENECK_ADVICE.items():
+                gauge.add_metric([str(component), advice], component == workload.bottleneck)
+            yield gauge
             yield _create_state_gauge("workers", cluster.worker_counts)
             gauges += [
                 (
@@ -128,6 +135,7 @@ class _ApiCollector(Collector):
                     "Distinct points of the workers that take tasks",
                     cluster.usable_worker_count,
                 ),
+                ("worker_busy_ratio", "Of the workers that a cell needs", workload.worker_busy_fraction or 0),
                 ("computing_jobs", "Running jobs with an accepted piece", cluster.phase_counts["computing"]),
             ]
         for name, description, value in gauges:

@@ -17,19 +17,27 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from privmm.coordinator.api.monitoring.batch_status import describe_running_batches
+from privmm.coordinator.api.monitoring.bottleneck import (
+    ALL_WORK,
+    SINGLE_JOBS,
+    BottleneckMeter,
+    find_wait_cause,
+)
 from privmm.coordinator.control.jobs.job_records import compute_progress
 from privmm.coordinator.telemetry import Telemetry
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import JobRecord, Record
-from privmm.protocol.batch_api import BatchStatus
-from privmm.protocol.status_api import BatchEstimate, ThroughputInterval, Workload
+from privmm.protocol.batch_api import BatchEstimate, BatchStatus
+from privmm.protocol.status_api import ThroughputInterval, Workload
 
 SAMPLE_INTERVAL_S = 1.0
+_STALL_PROBE_INTERVAL_S = 0.1
 SPEED_WINDOW_S = 120.0
 BATCH_WINDOW_S = 600.0
 INTERVAL_COUNT = 60
 _MAX_SAMPLE_COUNT = 4096
 _AGE_RESOLUTION = 200
+_MAX_SAMPLED_JOB_COUNT = 512
 _MAX_STEP_S = 5.0
 """Bounds the time that one sample adds to `busy_s`, in case the process was paused."""
 
@@ -103,7 +111,7 @@ class Series:
         ]
 
 
-@dataclass
+@dataclass(eq=False)
 class _Job:
     record: JobRecord
     progress: float = 0.0
@@ -134,25 +142,33 @@ class WorkloadMeter:
         """By batch ID."""
         self._batches: dict[str, _Batch] = {}
         self._finished_macs = self._backlog_macs = 0.0
-        self._macs = Series(time.time())
+        self._macs, self._bottlenecks = Series(time.time()), BottleneckMeter()
         self._update_batches(time.time())
         for name, job in catalog.get_all(JobRecord).items():
             self._observe_change(JobRecord, name, job)
         catalog.subscribe(self._observe_change)
-        self._measure_jobs()
+        self._measure_jobs(get_telemetry() if self.running_jobs else Telemetry())
         self._finished_macs = 0.0  # That progress predates the first sample.
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(SAMPLE_INTERVAL_S)
-            self.take_sample(time.time())
+            started_at, slept_s = time.monotonic(), 0.0
+            step_s = _STALL_PROBE_INTERVAL_S if self._jobs or self._batches else SAMPLE_INTERVAL_S
+            while (elapsed_s := time.monotonic() - started_at) < SAMPLE_INTERVAL_S:
+                await asyncio.sleep(step_s)
+                slept_s += step_s
+            self.take_sample(time.time(), is_stalled=elapsed_s > 2 * slept_s)
 
-    def take_sample(self, now: float) -> None:
-        self._measure_jobs()
+    def take_sample(self, now: float, is_stalled: bool = False) -> None:
+        """With `is_stalled`, this process could not run for most of the time since the last sample."""
+        self._measure_jobs(telemetry := self._get_telemetry())
         self._update_batches(now)
+        self._sample_waits(now, telemetry, is_stalled)
         self._macs.add_sample(now, self._finished_macs, bool(self._jobs or self._batches))
 
     def describe_workload(self, history_s: float = 0.0) -> Workload:
+        if self._batches and not self._bottlenecks.find_bottleneck(ALL_WORK):
+            self._sample_waits(time.time(), self._get_telemetry())  # A batch may end before its first sample.
         speed, backlog_macs = self._macs.compute_rate(SPEED_WINDOW_S), max(0.0, self._backlog_macs)
         estimates = {}
         for batch_id, batch in self._batches.items():
@@ -173,11 +189,33 @@ class WorkloadMeter:
             backlog_macs=backlog_macs,
             backlog_s=backlog_macs / speed if speed else self._macs.waiting_s if backlog_macs else 0.0,
             batches=estimates,
+            bottleneck=self._bottlenecks.find_bottleneck(ALL_WORK),
+            batch_bottlenecks={key: self._bottlenecks.find_bottleneck(key) for key in self._batches},
+            worker_busy_fraction=self._bottlenecks.measure_busy_fraction(ALL_WORK),
             history=self._macs.list_intervals(history_s),
         )
 
-    def _measure_jobs(self) -> None:
-        delivered_rows = self._get_telemetry().delivered_rows if self.running_jobs else {}
+    def _sample_waits(self, now: float, telemetry: Telemetry, is_stalled: bool = False) -> None:
+        """Only the leader sees the waits. Its telemetry covers the oldest jobs, which are those that run."""
+        jobs: dict[str, list[tuple[JobRecord, float]]] = {key: [] for key in self._batches}
+        oldest_jobs = itertools.islice(self._jobs.values(), _MAX_SAMPLED_JOB_COUNT)
+        for job in {*oldest_jobs, *self.running_jobs.values()}:
+            for key in (ALL_WORK, job.record.batch_id or SINGLE_JOBS):
+                jobs.setdefault(key, []).append((job.record, job.progress))
+        if jobs:
+            jobs.setdefault(ALL_WORK, [])
+        causes = {
+            key: None if self._unfinished_counts[key] and not items else find_wait_cause(items, telemetry)
+            for key, items in jobs.items()
+        }
+        if is_stalled:  # A client that uploads or reads then waits for this coordinator.
+            causes = dict.fromkeys(causes)
+        plans = filter(None, (job.record.plan for job in self.running_jobs.values()))
+        threshold = max((plan.layout.code.recovery_threshold for plan in plans), default=0)
+        self._bottlenecks.add_sample(now, causes if telemetry.is_leader else {}, telemetry, threshold)
+
+    def _measure_jobs(self, telemetry: Telemetry) -> None:
+        delivered_rows = telemetry.delivered_rows
         for run_id, job in self.running_jobs.items():
             self._advance_job(job, compute_progress(self._catalog, job.record, delivered_rows.get(run_id, 0)))
 

@@ -4,6 +4,7 @@ import enum
 from typing import NamedTuple
 
 from privmm.metadata.records import JobRecord
+from privmm.protocol.batch_api import Bottleneck
 
 
 class DelayCause(enum.Enum):
@@ -20,11 +21,19 @@ class DelayCause(enum.Enum):
 
 
 _SHORTAGES = (DelayCause.TOO_FEW_WORKERS, DelayCause.TOO_FEW_ANSWERS)
+_FLEET_CAUSES = (*_SHORTAGES, DelayCause.WORKERS_DISCONNECTED, DelayCause.NO_FEASIBLE_PLAN)
+_CLIENT_CAUSES = (DelayCause.RESULT_SPACE, DelayCause.UNREAD_ROWS)
 
 
 class Delay(NamedTuple):
     cause: DelayCause
     description: str
+
+    @property
+    def bottleneck(self) -> Bottleneck:
+        if self.cause in _CLIENT_CAUSES:
+            return "client"
+        return "workers" if self.cause in _FLEET_CAUSES else "coordinators"
 
     def format_clause(self) -> str:
         """Return what follows "the deadline passed" in the job's error."""

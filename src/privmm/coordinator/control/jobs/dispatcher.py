@@ -82,6 +82,7 @@ class Dispatcher:
         """A heap of each job's deadline (True), and of the half-way point to it (False)."""
         self._has_timers, self._has_job_recovered = asyncio.Event(), asyncio.Event()
         self._workers: dict[str, WorkerReport] = {}
+        self._block_counts: dict[str, tuple[int, int]] = {}
         self._stalls: dict[str, float] = {}
         """By run ID: when fewer workers last answered than any plan needs."""
         self._preemptor = Preemptor(self._table, self._planner)
@@ -137,15 +138,17 @@ class Dispatcher:
         uncommitted = {run_id: job.uncommitted for run_id, job in jobs.items() if job.record.plan}
         for result in self._committer.list_pending_results():
             uncommitted[result.run_id] = sum_counters([uncommitted.get(result.run_id), result.counters])
+        delays = {key: delay for key, job in jobs.items() if (delay := self._find_delay(job))}
         return Telemetry(
             self._workers,
             uncommitted=uncommitted,
             delivered_rows={
                 key: rows for key, job in jobs.items() if (rows := self.streams.get_delivered_rows(job))
             },
-            delay_causes={
-                key: delay.description for key, job in jobs.items() if (delay := self._find_delay(job))
-            },
+            delay_causes={key: delay.description for key, delay in delays.items()},
+            wait_causes={key: delay.bottleneck for key, delay in delays.items()},
+            block_counts=self._block_counts,
+            is_leader=True,
         )
 
     def observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
@@ -212,6 +215,7 @@ class Dispatcher:
             case messages.FleetReport():
                 previous_size, previous_count = self._get_fleet_size(), self._planner.responsive_count
                 self._workers = {worker.name: worker for worker in report.workers}
+                self._block_counts = report.block_counts
                 self._planner.set_fleet(report)
                 if self._get_fleet_size() < previous_size:
                     for job in self._list_reported_jobs().values():
