@@ -19,6 +19,7 @@ ALL_WORK, SINGLE_JOBS = "/all", "/single"
 """In place of a batch's ID, which has no slash: all jobs of the cluster, and those without a batch."""
 _SATURATED_FRACTION = 0.7
 """A worker that is busy for this part of the time has no time to spare: its tasks arrive in bursts."""
+_MAX_SAMPLE_COUNT = 128
 _REPORT_DELAY_S = 1.5
 """A worker's busy time reaches a sample about this much later."""
 
@@ -47,7 +48,7 @@ def find_wait_cause(jobs: Iterable[tuple[JobRecord, float]], telemetry: Telemetr
 
 class BottleneckMeter:
     def __init__(self) -> None:
-        self._samples = deque[_Sample]()
+        self._samples = deque[_Sample](maxlen=_MAX_SAMPLE_COUNT)
 
     def add_sample(
         self, now: float, causes: Mapping[str, Bottleneck | None], telemetry: Telemetry, threshold: int
