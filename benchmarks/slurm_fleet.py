@@ -1,7 +1,7 @@
-"""Runs deploy/slurm/run-fleet.sh against a private Slurm cluster, whose nodes are slurmd processes on this machine.
+"""Runs deploy/slurm/run-fleet.sh against a private Slurm cluster, whose nodes are local slurmd processes.
 
-In each of two nights, a third of the jobs are cancelled, and in the second a worker is also excluded. It needs root
-and Debian's slurmctld, slurmd, slurm-client and munge. It uses no configuration or daemon of the system's.
+In each of two nights, a third of the Slurm jobs are killed, and in the second a worker is also excluded.
+It needs root, and Debian's slurmctld, slurmd, slurm-client and munge. It uses none of the system's daemons.
 
 Usage, from the repository's root: python -m benchmarks.slurm_fleet --help
 """
