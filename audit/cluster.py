@@ -81,7 +81,7 @@ class AuditCluster:
         self._resources.close()
 
     def add_coordinator(self, hosts_etcd: bool) -> CoordinatorNode:
-        name = self.deployment.authority.generate_name("coordinator")
+        [name] = self.deployment.authority.register_identities("coordinator", [None])
         endpoint = Endpoint(self.network.add_host(name), _PORT)
         self.deployment.add_coordinator(name, endpoint, hosts_etcd=hosts_etcd)
         coordinator = self._create_coordinator(name)

@@ -13,9 +13,10 @@ from privmm.coordinator.control.access.revocations import store_revocations
 from privmm.deploy.coordinator import open_store
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord, get_policy
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import ExclusionRecord, RevocationRecord
 from privmm.protocol.identity import ISSUER_KEY_FILE_NAME
-from privmm.protocol.messages import AccessReplica
+from privmm.protocol.messages import MAX_ACCESS_REPLICA_BYTES, AccessReplica
 from privmm.protocol.operations_api import Revocation
 from tests.metadata.test_membership import create_config
 
@@ -100,3 +101,13 @@ async def test_large_state_keeps_the_revocations_of_clients_and_the_newest_of_wo
     await merge_replica(replicator, msgspec.msgpack.decode(encoded, type=AccessReplica))
     assert {"a1", *serials[-300:]} <= catalog.get_all(RevocationRecord).keys()
     assert serials[0] not in catalog.get_all(RevocationRecord)
+
+
+async def test_replica_fits_its_message_with_any_number_of_provisioned_workers(open_coordinator):
+    catalog, replicator = await open_coordinator("a")
+    record = ProvisionedWorkerRecord(
+        point=1, serial="a" * 38, issued_at=1, token_expires_at=1e12, changed_at=1
+    )
+    for start in range(0, 1000, 100):
+        await catalog.transact({}, {(type(record), f"w{start + index}"): record for index in range(100)})
+    assert len(replicator.create_replica().data) <= MAX_ACCESS_REPLICA_BYTES

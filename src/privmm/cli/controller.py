@@ -2,7 +2,7 @@
 
 import contextlib
 import logging
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import click
 
@@ -17,11 +17,11 @@ group = click.Group("fleet", help="Rent workers while there is work.")
 
 
 @group.command("run")
-@add_option("--launch", "launch_command", metavar="CMD", required=True, help="Starts a machine's worker.")
-@add_option("--terminate", "terminate_command", metavar="CMD", required=True, help="Releases a machine.")
-@add_option("--list", "list_command", metavar="CMD", required=True, help="Prints the live machines' names.")
+@add_option("--launch", metavar="CMD", required=True, help="Starts a machine's worker.")
+@add_option("--terminate", metavar="CMD", required=True, help="Releases a machine.")
+@add_option("--list", metavar="CMD", required=True, help="Prints the live machines' names.")
 @add_option(
-    "--max-workers", type=click.IntRange(min=0), required=True, help="The most machines at any one time."
+    "--max-workers", "max_worker_count", type=click.IntRange(min=0), required=True, help="Never run more."
 )
 @add_option(
     "--idle-timeout-s", type=click.FloatRange(min=0), default=300.0, help="Release workers idle this long."
@@ -34,17 +34,7 @@ group = click.Group("fleet", help="Rent workers while there is work.")
     help="Replace a machine that takes longer to join. Default: 3 times the slowest recent join.",
 )
 @pass_client
-def run_fleet(
-    client: "Client",
-    launch_command: str,
-    terminate_command: str,
-    list_command: str,
-    max_workers: int,
-    idle_timeout_s: float,
-    names: str,
-    command_timeout_s: float,
-    join_timeout_s: float | None,
-) -> None:
+def run_fleet(client: "Client", names: str, max_worker_count: int, **options: Any) -> None:
     """Keep the fleet at the size that the queue needs, until SIGTERM.
 
     Each CMD is a shell command. --launch and --terminate get PRIVMM_WORKER_NAME in their environment, and
@@ -63,16 +53,10 @@ def run_fleet(
     for name in name_list:
         validate_name(name)
     configure_logging()
-    if max_workers > identity.max_worker_count:
-        max_workers = int(identity.max_worker_count)
-        logging.getLogger(__name__).warning("max_workers_limited_by_credential", extra={"limit": max_workers})
-    settings = FleetSettings(
-        max_worker_count=max_workers,
-        idle_timeout_s=idle_timeout_s,
-        command_timeout_s=command_timeout_s,
-        name_prefix=identity.name[:56],
-        names=list(dict.fromkeys(name_list)),
-        join_timeout_s=join_timeout_s,
-    )
+    if max_worker_count > identity.max_worker_count:
+        max_worker_count = int(identity.max_worker_count)
+        logging.getLogger(__name__).warning("limited_by_credential", extra={"limit": max_worker_count})
+    commands = Commands(**{name: options.pop(name) for name in ("launch", "terminate", "list")})
+    settings = FleetSettings(max_worker_count, name_prefix=identity.name[:56], names=name_list, **options)
     with contextlib.suppress(KeyboardInterrupt):
-        FleetController(client, settings, Commands(launch_command, terminate_command, list_command)).run()
+        FleetController(client, settings, commands).run()

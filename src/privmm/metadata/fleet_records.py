@@ -32,8 +32,12 @@ class ProvisionedWorkerRecord(Record, frozen=True, kw_only=True):
     """The latest expiry of any certificate of this name. Only an operator's revocation lowers it."""
 
     @property
+    def expires_at(self) -> float:
+        return max(self.token_expires_at, self.certified_until)
+
+    @property
     def lapses_at(self) -> float:
-        return max(self.token_expires_at, self.certified_until) + MAX_RENEWAL_S
+        return self.expires_at + MAX_RENEWAL_S
 
     def update(self, **changes: object) -> Self:
         """Return a copy that is later than this one, also if the coordinators' clocks differ."""

@@ -98,7 +98,9 @@ def _replace_earlier_keys(transaction: Transaction, token: Identity) -> int:
         point = record.point  # The registry may have allocated another, since it does not know this name.
         if record.serial != token.serial:
             record = replace(record, serial=token.serial, issued_at=token.issued_at, provisioner="")
-        transaction.put(name, record.update(has_joined=True, certified_until=expires_at))
+        transaction.put(
+            name, record.update(has_joined=True, certified_until=max(expires_at, record.certified_until))
+        )
     if transaction.get(ExclusionRecord, name):  # No scheduler reports the serial of an excluded worker.
         worker = WorkerRecord(
             point=point, seen_at=now, serial=token.serial, certificate_expires_at=expires_at

@@ -116,28 +116,22 @@ async def revoke_worker_key(call: Call, body: KeyRevocationRequest) -> str:
 
 
 async def _renew_lease(call: Call, body: ControllerReport) -> None:
+    record = ControllerRecord(
+        controller_id=body.controller_id,
+        max_worker_count=body.max_worker_count,
+        expires_at=time.time() + _CONTROLLER_LEASE_S,
+    )
+
     def build(transaction: Transaction) -> None:
         if not body.is_first:
             _check_controller(call, transaction, body.controller_id)
-        record = ControllerRecord(
-            controller_id=body.controller_id,
-            max_worker_count=body.max_worker_count,
-            expires_at=time.time() + _CONTROLLER_LEASE_S,
-        )
-        if not _has_fresh_lease(transaction.get(ControllerRecord, call.actor), body):
+        if transaction.get(ControllerRecord, call.actor) != record:
             transaction.put(call.actor, record)
 
-    if not _has_fresh_lease(call.api.catalog.get(ControllerRecord, call.actor), body):
+    stored = call.api.catalog.get(ControllerRecord, call.actor)
+    is_own = stored is not None and stored.controller_id == body.controller_id
+    if not (stored and is_own) or record.expires_at - stored.expires_at > _CONTROLLER_LEASE_S / 3:
         await call.commit(build)
-
-
-def _has_fresh_lease(record: ControllerRecord | None, body: ControllerReport) -> bool:
-    min_expires_at = time.time() + 2 / 3 * _CONTROLLER_LEASE_S
-    return (
-        record is not None
-        and record.controller_id == body.controller_id
-        and record.expires_at > min_expires_at
-    )
 
 
 @routes.add("POST", CONTROLLER_PATH, role="provisioner")

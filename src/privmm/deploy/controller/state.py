@@ -206,7 +206,7 @@ class FleetState:
         """Generated names are bounded, so that failing launches cannot use up the evaluation points."""
         settings = self._settings
         if settings.names:
-            return iter(settings.names)
+            return iter(dict.fromkeys(settings.names))
         names = (f"{settings.name_prefix}-{index}" for index in itertools.count())
         own_names = (
             name for name in names if name not in view.excluded_names and name not in view.foreign_names

@@ -15,7 +15,6 @@ from typing import Self
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from msgspec.structs import replace
 
 from privmm.deploy.credentials.registry import IssuedCertificate, Registry, create_registry, lock_registry
@@ -103,10 +102,6 @@ class CertificateAuthority:
             self.copy_worker_issuer(Path(output_directory))
         return issued
 
-    def generate_name(self, role: str) -> str:
-        with lock_registry(self._registry_path) as registry:
-            return registry.generate_name(role, role)
-
     def register_identities(
         self, role: str, names: Sequence[str | None], prefix: str = "", *, requires_free_names: bool = True
     ) -> list[str]:
@@ -188,11 +183,9 @@ class CertificateAuthority:
                     key.public_key(),
                     time.time() + lifetime_s,
                 )
-                serial, expires_at = _get_serial(certificate), certificate.not_valid_after_utc.timestamp()
-                record = IssuedCertificate(
-                    "worker", name, point, serial, expires_at + WORKER_LIFETIME_S, False
-                )
-                registry.add_certificate(replace(record, token_expires_at=expires_at, issued_at=issued_at))
+                token = _describe_certificate(certificate, "worker", name, point)
+                record = replace(token, token_expires_at=token.expires_at, issued_at=issued_at)
+                registry.add_certificate(replace(record, expires_at=token.expires_at + WORKER_LIFETIME_S))
                 credentials.append((certificate, key))
         return credentials
 
@@ -232,13 +225,25 @@ class CertificateAuthority:
                 if isinstance(extension.value, x509.SubjectAlternativeName)
                 for host in extension.value
             ]
-            serial = record.serial if keeps_serial or record.role not in NAME_REVOKED_ROLES else None
-            issued, certificate = self._sign_certificate(
-                registry, record, old.subject, hosts, old.public_key(), lifetime_days, serial
+            is_new = not keeps_serial and record.role in NAME_REVOKED_ROLES
+            certificate = self._signer.sign_certificate(
+                old.subject,
+                old.public_key(),
+                time.time() + get_lifetime_s(record.role, lifetime_days),
+                serial=None if is_new else record.serial,
+                is_server=record.role in _SERVER_ROLES,
+                hosts=hosts,
             )
+            issued = _describe_certificate(
+                certificate, record.role, record.name, record.point, record.client_role
+            )
+            if is_new:
+                registry.add_certificate(issued)
+            else:
+                registry.extend_certificate(issued.serial, issued.expires_at)
         if record.role == "coordinator":
             self.copy_worker_issuer(credential_directory)
-        write_private_file(credential_directory / CERTIFICATE_FILE_NAME, certificate)
+        write_private_file(credential_directory / CERTIFICATE_FILE_NAME, certificate.public_bytes(PEM))
         return issued
 
     def extend_workers(self, names: Collection[str], expires_at: float) -> None:
@@ -293,48 +298,27 @@ class CertificateAuthority:
         key, point = generate_key(), registry.register_identity(role, name, point)
         if role == "worker":
             registry.revoke_identity(role, name)
-        identity = IssuedCertificate(
-            role, name, point, "", 0, False, client_role if role == "client" else None
-        )
-        subject = create_subject(role, name, point, identity.client_role, max_worker_count)
-        issued, certificate = self._sign_certificate(
-            registry, identity, subject, hosts, key.public_key(), lifetime_days, None
-        )
-        return issued, {
-            CA_FILE_NAME: self.certificate.public_bytes(PEM),
-            KEY_FILE_NAME: serialize_key(key),
-            CERTIFICATE_FILE_NAME: certificate,
-        }
-
-    def _sign_certificate(
-        self,
-        registry: Registry,
-        identity: IssuedCertificate,
-        subject: x509.Name,
-        hosts: Sequence[str],
-        public_key: CertificatePublicKeyTypes,
-        lifetime_days: float | None,
-        serial: str | None,
-    ) -> tuple[IssuedCertificate, bytes]:
-        """Of `identity`, the role, name, point and client role are used."""
-        role, name, point, client_role = identity.role, identity.name, identity.point, identity.client_role
+        title = client_role if role == "client" else None
         certificate = self._signer.sign_certificate(
-            subject,
-            public_key,
+            create_subject(role, name, point, title, max_worker_count),
+            key.public_key(),
             time.time() + get_lifetime_s(role, lifetime_days),
-            serial=serial,
             is_server=role in _SERVER_ROLES,
             hosts=hosts,
         )
-        expires_at = certificate.not_valid_after_utc.timestamp()
-        issued = IssuedCertificate(
-            role, name, point, _get_serial(certificate), expires_at, False, client_role
-        )
-        if serial is None:
-            registry.add_certificate(issued)
-        else:
-            registry.extend_certificate(serial, expires_at)
-        return issued, certificate.public_bytes(PEM)
+        registry.add_certificate(issued := _describe_certificate(certificate, role, name, point, title))
+        return issued, {
+            CA_FILE_NAME: self.certificate.public_bytes(PEM),
+            KEY_FILE_NAME: serialize_key(key),
+            CERTIFICATE_FILE_NAME: certificate.public_bytes(PEM),
+        }
+
+
+def _describe_certificate(
+    certificate: x509.Certificate, role: str, name: str, point: int, client_role: ClientRole | None = None
+) -> IssuedCertificate:
+    expires_at = certificate.not_valid_after_utc.timestamp()
+    return IssuedCertificate(role, name, point, _get_serial(certificate), expires_at, False, client_role)
 
 
 def _check_name_is_free(registry: Registry, role: str, name: str) -> None:

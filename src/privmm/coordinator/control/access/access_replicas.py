@@ -20,9 +20,7 @@ from msgspec.structs import replace
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.access.exclusions import add_exclusion
 from privmm.coordinator.control.access.history import merge_history, read_history
-from privmm.coordinator.control.access.policy import (
-    tighten_policy,
-)
+from privmm.coordinator.control.access.policy import tighten_policy
 from privmm.coordinator.control.access.revocations import (
     SAVED_TYPES,
     find_unconfirmed_holders,
@@ -32,7 +30,7 @@ from privmm.coordinator.control.access.revocations import (
     store_revocations,
 )
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.access_records import AccessHistoryRecord, JoinRecord
+from privmm.metadata.access_records import AccessHistoryRecord
 from privmm.metadata.access_state import AccessState
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import Record, RevocationRecord
@@ -77,7 +75,8 @@ class AccessReplicator:
 
     def create_replica(self) -> AccessReplica:
         """Omit the oldest entries until the state fits, and workers' revocations before other ones."""
-        catalog, state = self._catalog, replace(get_access_state(self._catalog), reinstatements=[], joins={})
+        catalog, full_state = self._catalog, get_access_state(self._catalog)
+        state = replace(full_state, reinstatements=[], joins={}, provisioned_workers={})
         state.revocations.extend(self._deferred_revocations.difference(state.revocations))
         state.revocations.sort(
             key=lambda item: (
@@ -87,7 +86,9 @@ class AccessReplicator:
             )
         )
         state.exclusions.sort(key=lambda record: (record.excluded_at, record.worker_name))
-        is_complete = all(join.expires_at < time.time() for join in catalog.get_all(JoinRecord).values())
+        expiry_times = [record.expires_at for record in full_state.provisioned_workers.values()]
+        expiry_times += [record.expires_at for record in full_state.joins.values()]
+        is_complete = max(expiry_times, default=0) < time.time()
         for items in (state.revocations, state.exclusions):
             while len(msgspec.json.encode(items)) > _MAX_LIST_BYTES:
                 del items[: len(items) // 8 + 1]
