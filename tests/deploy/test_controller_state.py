@@ -194,6 +194,16 @@ def test_brief_bottleneck_releases_nothing():
     assert not world.terminations
 
 
+def test_fleet_that_is_still_starting_is_not_released():
+    world = World()
+    world.get_boot_s = lambda name: 10 * int(name[2:])
+    world.demand |= {"job_count": 1, "bottleneck": "client"}
+    world.advance(100)
+    assert len(world.usable_names) == 10
+    world.advance(40)
+    assert len(world.machines) == 4
+
+
 def test_running_batch_without_jobs_keeps_the_smallest_fleet():
     world = start_world()
     world.demand |= {"job_count": 0, "has_running_batch": True}

@@ -1,11 +1,12 @@
 """JSON requests and replies by which a provisioner admits workers, without the root authority's key."""
 
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 
 from privmm.config import Endpoint, NonNegative
 from privmm.protocol.api import Reply, Request
+from privmm.protocol.batch_api import Bottleneck
 from privmm.protocol.certificates import DAY_S
 from privmm.protocol.enrollment_api import CertificateRequest
 
@@ -71,5 +72,5 @@ class FleetView(Reply, frozen=True, kw_only=True):
     """2T + 1."""
     recovery_threshold: int
     """The largest of the running jobs' plans."""
-    bottleneck: Literal["workers", "coordinators", "client"] | None
+    bottleneck: Bottleneck | None
     worker_busy_fraction: float | None

@@ -162,8 +162,8 @@ async def report_controller(call: Call, body: ControllerReport) -> FleetView:
         has_running_batch=any(batch.state == "running" for batch in status.batches),
         min_worker_count=2 * status.collusion_threshold + 1,
         recovery_threshold=max((plan.layout.code.recovery_threshold for plan in plans if plan), default=0),
-        bottleneck=None,
-        worker_busy_fraction=None,
+        bottleneck=status.workload.bottleneck,
+        worker_busy_fraction=status.workload.worker_busy_fraction,
     )
     if names := [
         name

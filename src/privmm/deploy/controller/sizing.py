@@ -2,6 +2,7 @@
 
 import math
 
+from privmm.protocol.batch_api import BOTTLENECK_WINDOW_S
 from privmm.protocol.provisioning_api import FleetView
 
 _TARGET_BUSY_FRACTION = 0.7
@@ -10,8 +11,6 @@ _SPARE_RATIO = 1.25
 _MAX_KEPT_FRACTION = 0.8
 """A smaller release is not worth the shares that it discards."""
 _GROWTH_FACTOR = 2
-_GROWTH_DELAY_S = 30.0
-"""The cluster measures its bottleneck over this time."""
 
 
 class FleetSizer:
@@ -24,6 +23,7 @@ class FleetSizer:
         """Whether a job has been queued since the fleet was last released."""
         self._idle_since: float | None = None
         self._trend, self._trend_since = "", 0.0
+        self._peak_usable_count = 0
         self._needed_count = 0
         """The largest since `_trend_since`."""
 
@@ -35,9 +35,13 @@ class FleetSizer:
         if self._idle_since is not None and now - self._idle_since >= self._idle_timeout_s:
             self._has_started, self.target_count = False, 0
         elif self._has_started:
-            self._follow_demand(self._count_needed_workers(view), now)
+            usable_count = sum(worker.is_usable for worker in view.workers)
+            if usable_count > self._peak_usable_count:  # A fleet that is starting has yet to be measured.
+                self._peak_usable_count, self._trend = usable_count, ""
+            self._follow_demand(self._count_needed_workers(view, usable_count), now)
         elif view.job_count:
             self._has_started, self.target_count, self._trend = True, self._max_worker_count, ""
+            self._peak_usable_count = 0
         else:  # These are the machines of an earlier controller.
             self.target_count = min(machine_count, self._max_worker_count)
 
@@ -49,12 +53,11 @@ class FleetSizer:
         if trend != self._trend:
             self._trend, self._trend_since, self._needed_count = trend, now, 0
         self._needed_count = max(self._needed_count, needed_count)
-        if trend and now - self._trend_since >= (
-            _GROWTH_DELAY_S if trend == "grow" else self._idle_timeout_s
-        ):
+        delay_s = max(BOTTLENECK_WINDOW_S, self._idle_timeout_s if trend == "shrink" else 0)
+        if trend and now - self._trend_since >= delay_s:
             self.target_count, self._trend = self._needed_count, ""
 
-    def _count_needed_workers(self, view: FleetView) -> int:
+    def _count_needed_workers(self, view: FleetView, usable_count: int) -> int:
         # A smaller code would put more bytes on the coordinators' links.
         keeps_code = view.bottleneck == "coordinators"
         min_count = max(view.min_worker_count, view.recovery_threshold if keeps_code else 0)
@@ -62,8 +65,8 @@ class FleetSizer:
             count = min(self.target_count, _SPARE_RATIO * min_count)
         elif view.bottleneck == "workers":
             count = max(_GROWTH_FACTOR * self.target_count, min_count)
-        elif view.bottleneck and view.worker_busy_fraction is not None:
-            busy_count = view.worker_busy_fraction * sum(worker.is_usable for worker in view.workers)
+        elif view.bottleneck:
+            busy_count = (view.worker_busy_fraction or 0.0) * usable_count
             count = max(min(self.target_count, busy_count / _TARGET_BUSY_FRACTION), _SPARE_RATIO * min_count)
         else:
             count = max(self.target_count, min_count)
