@@ -277,3 +277,11 @@ def test_concurrent_requests_of_a_busy_client_all_start_beside_many_other_client
     for index, client in enumerate(["busy"] * 20 + list(map(str, range(40)))):
         queue.add_job(str(index), TINY, ("a", "b"), index, None, client_name=client, is_bulk=False)
     assert len(start_jobs(queue)) == 60
+
+
+def test_turn_of_a_consumer_that_returns_after_a_failover_precedes_its_later_turns():
+    queue = JobQueue()
+    add_jobs(queue, ["ax", "bx", "cx"], owner="absent")
+    add_jobs(queue, ["cy", "dy"], owner="present")
+    groups = {name: queue.assign_group(name, 1.0, 1) for name in ["cy", "dy", "ax", "bx", "cx"]}
+    assert sorted(groups, key=groups.get) == ["ax", "bx", "cx", "cy", "dy"]

@@ -98,6 +98,7 @@ class _Turn:
 class _Flow:
     job_count: int = 0
     finish_s: float = 0.0
+    max_charged_sequence: int = 0
     open_turns: dict[str, _Turn] = field(default_factory=dict)
     """By matrix ID."""
 
@@ -227,7 +228,10 @@ class JobQueue:
                 MAX_RUNNING_JOB_COUNT, turn.job_count - MAX_RUNNING_JOB_COUNT * entry.quantum_index
             )
             flow.finish_s = max(flow.finish_s, size_class.clock_s) + job_count * job_cost_s
-            quantum = turn.quanta[entry.quantum_index] = _Quantum(flow.finish_s, job_cost_s, job_count)
+            is_late = turn.sequence < flow.max_charged_sequence and not turn.quanta
+            finish_s = min([flow.finish_s, *(self._list_later_finish_times(entry) if is_late else ())])
+            flow.max_charged_sequence = max(flow.max_charged_sequence, turn.sequence)
+            quantum = turn.quanta[entry.quantum_index] = _Quantum(finish_s, job_cost_s, job_count)
         finish_us = int(1e6 * quantum.finish_s)
         turn_priority = position.due_at, finish_us, turn.sequence
         if local_job_count > interleave_count:
@@ -290,6 +294,16 @@ class JobQueue:
                 if is_current:
                     self._entries[run_id].is_waiting = False
                     yield run_id
+
+    def _list_later_finish_times(self, entry: _Entry) -> list[float]:
+        """Other parts of a batch charge a consumer's later turns while it is absent. It keeps its order."""
+        is_batch_job = entry.lane.consumer_id is not None and entry.lane.size_class > 0
+        return [
+            quantum.finish_s
+            for other in (self._entries.values() if is_batch_job else ())
+            if other.lane.consumer_id == entry.lane.consumer_id and other.turn.sequence > entry.turn.sequence
+            for quantum in other.turn.quanta.values()
+        ]
 
     def _has_room(self, entry: _Entry) -> bool:
         max_count = self._classes[entry.lane.size_class].get_lane_limit(entry.is_bulk)
