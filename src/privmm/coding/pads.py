@@ -14,10 +14,10 @@ from privmm.field.jit import allocate_aligned
 from privmm.field.packed_rows import RowCombiner, get_random_row_size, resample_rows
 from privmm.field.primes import Bytes, get_packed_size
 
-_RANGE_LENGTH = 1 << 13
+_RANGE_LENGTH = 1 << 12
 """Pads are generated in ranges of this many residues, so that the ranges of all R pads stay in the cache."""
-_SPARE_COUNT = 256
-"""A range rejects at most 91 candidates on average, and more than this with probability below 2^-130."""
+_SPARE_COUNT = 192
+"""A range rejects at most 48 candidates on average, and more than this with probability below 2^-170."""
 _ROW_BYTES = get_random_row_size(_RANGE_LENGTH, _SPARE_COUNT)
 _ZEROS = memoryview(bytes(_ROW_BYTES))
 
