@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import resource
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,6 +14,8 @@ from privmm.config import GIB
 _MIB = 1 << 20
 _CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
 _MEMBERSHIP_PATH = Path("/proc/self/cgroup")
+_MEMORY_FILE_SYSTEMS = ("tmpfs", "ramfs", "devtmpfs", "rootfs")
+_MEMORY_DEVICES = ("/dev/ram", "/dev/zram")
 
 
 def _list_cgroups(controller: str) -> list[Path]:
@@ -48,6 +51,19 @@ def get_memory_bytes() -> int:
     file_names = ("memory.max", "memory.high", "memory.limit_in_bytes")
     limits = (limit for name in file_names for (limit,) in _read_limits("memory", name))
     return min([psutil.virtual_memory().total, *limits])
+
+
+def is_memory_backed(directory: Path) -> bool:
+    """Return whether the files in `directory` take RAM, and so count toward the memory limit."""
+    mounts = {Path(mount.mountpoint): mount for mount in psutil.disk_partitions(all=True)}
+    path = directory.resolve()
+    if (mount := next(filter(None, map(mounts.get, (path, *path.parents))), None)) is None:
+        return False
+    if match := re.search(r"\bupperdir=(/[^,]*)", mount.opts):  # An overlay writes to that directory.
+        upper_directory = Path(match[1])
+        is_visible = os.path.isdir(upper_directory) and not upper_directory.is_relative_to(mount.mountpoint)
+        return is_visible and is_memory_backed(upper_directory)
+    return mount.fstype in _MEMORY_FILE_SYSTEMS or mount.device.startswith(_MEMORY_DEVICES)
 
 
 def choose_shard_count(coordinator_count: int, worker_count: int) -> int:

@@ -4,11 +4,12 @@ import shutil
 from typing import NamedTuple
 
 from privmm.config import GIB, WorkerConfig
-from privmm.machine import count_cores, get_memory_bytes
-from privmm.planning.memory import get_role_memory_bytes
+from privmm.machine import count_cores, get_memory_bytes, is_memory_backed
 
 _RESERVED_MEMORY_BYTES = GIB // 2
-"""For the interpreter, the kernels and pieces."""
+"""For the interpreter, the kernels and the connections."""
+_SHARE_FRACTION = 0.74
+"""Of the remaining memory. Finished pieces, dealing and collecting take up to 35% of the shares' again."""
 
 
 class Budgets(NamedTuple):
@@ -16,19 +17,15 @@ class Budgets(NamedTuple):
     memory_bytes: int
     disk_bytes: int
 
-    @property
-    def role_memory_bytes(self) -> int:
-        return get_role_memory_bytes(self.memory_bytes)
-
 
 def choose_budgets(config: WorkerConfig) -> Budgets:
-    directory, total_bytes = config.cache_directory, get_memory_bytes()
+    directory, total_bytes, disk_bytes = config.cache_directory, get_memory_bytes(), config.disk_bytes
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    available_bytes = shutil.disk_usage(directory).free + sum(
-        path.stat().st_size for path in directory.iterdir()
-    )
-    return Budgets(
-        config.thread_count or count_cores(),
-        config.memory_bytes or max(total_bytes // 4, int(0.8 * total_bytes) - _RESERVED_MEMORY_BYTES),
-        int(0.8 * available_bytes) if config.disk_bytes is None else config.disk_bytes,
-    )
+    if is_memory_backed(directory):
+        disk_bytes = disk_bytes or 0
+        total_bytes = max(total_bytes - disk_bytes, total_bytes // 4)
+    elif disk_bytes is None:
+        cached_bytes = sum(path.stat().st_size for path in directory.iterdir())
+        disk_bytes = int(0.8 * (shutil.disk_usage(directory).free + cached_bytes))
+    memory_bytes = max(total_bytes // 4, int(_SHARE_FRACTION * (total_bytes - _RESERVED_MEMORY_BYTES)))
+    return Budgets(config.thread_count or count_cores(), config.memory_bytes or memory_bytes, disk_bytes)

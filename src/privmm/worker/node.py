@@ -18,6 +18,7 @@ from privmm.field.compilation import compile_kernels
 from privmm.field.gemm import PackedMatrix, multiply, pack_right
 from privmm.field.primes import Bytes, Residues, get_packed_size
 from privmm.field.tasks import multiply_shares
+from privmm.planning.memory import get_role_memory_bytes
 from privmm.protocol import commands, messages
 from privmm.protocol.identity import load_identity
 from privmm.protocol.specs import ShareSpec, WorkerStatus
@@ -68,7 +69,7 @@ class Worker:
         self.peers.add_role(Dealer(self.peers, self._budgets.memory_bytes))
         self.peers.add_role(Recipient(self.peers, self, self._budgets.memory_bytes, random.Random()))
         self.peers.add_role(Author(self.peers, self._state))
-        self._collector = Collector(self.peers, self._budgets.role_memory_bytes)
+        self._collector = Collector(self.peers, get_role_memory_bytes(self._budgets.memory_bytes))
         self.peers.add_role(self._collector)
         self._is_draining = self._has_probed_link = False
         self._is_refused = asyncio.Event()
