@@ -1,6 +1,7 @@
 """Limits of cgroups, on mock trees."""
 
 import os
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -63,3 +64,33 @@ def test_memory_is_the_lowest_limit_of_the_cgroup_and_its_ancestors(create_tree,
 def test_cores_are_the_lowest_quota_of_the_cgroup_and_its_ancestors(create_tree, membership, files, expected):
     create_tree(membership, files)
     assert machine.count_cores() == expected
+
+
+@pytest.mark.parametrize(
+    ("file_system", "device", "options", "expected"),
+    [
+        ("ext4", "/dev/vda", "rw", False),
+        ("tmpfs", "none", "rw", True),
+        ("ramfs", "none", "rw", True),
+        ("ext4", "/dev/zram0", "rw", True),
+        ("overlay", "overlay", "rw,upperdir={root}/ram,workdir=/work", True),
+        ("overlay", "overlay", "rw,upperdir={root}/disk,workdir=/work", False),
+        ("overlay", "overlay", "rw,upperdir={root}/mount/cache,workdir=/work", False),
+    ],
+)
+def test_last_mount_of_the_nearest_ancestor_decides_whether_files_take_memory(
+    tmp_path, monkeypatch, file_system, device, options, expected
+):
+    root = tmp_path.resolve()
+    for name in ("ram", "disk", "mount/cache"):
+        (root / name).mkdir(parents=True)
+    (root / "link").symlink_to(root / "mount/cache")
+    rows = [
+        (root, "ext4", "/dev/vda", "rw"),
+        (root / "ram", "tmpfs", "none", "rw"),
+        (root / "mount", "ext4" if expected else "tmpfs", "none", "rw"),
+        (root / "mount", file_system, device, options.format(root=root)),
+    ]
+    mounts = [SimpleNamespace(mountpoint=str(a), fstype=b, device=c, opts=d) for a, b, c, d in rows]
+    monkeypatch.setattr(psutil, "disk_partitions", lambda all: mounts)
+    assert machine.is_memory_backed(root / "link") == expected

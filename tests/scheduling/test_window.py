@@ -136,6 +136,18 @@ def test_a_large_share_of_b_is_read_from_disk_ahead_of_its_tasks():
     ]
 
 
+def test_the_next_jobs_share_of_b_is_read_from_disk_in_the_middle_of_a_job():
+    harness = Harness(held=["firstb-0", "secondb-0"])
+    harness.add_job("first", 400, inner=50_000)
+    harness.add_job("second", 400, inner=50_000)
+    decode_cells(harness)
+    commands = [command for _, command in harness.commands if isinstance(command, OpenCell | Preload)]
+    index = commands.index(
+        next(c for c in commands if isinstance(c, Preload) and "second" in c.share.sharing_id)
+    )
+    assert 0 < sum(isinstance(command, OpenCell) for command in commands[:index]) <= 200
+
+
 def test_a_shard_is_used_once_nearly_all_workers_reach_it_and_until_half_do_not():
     harness = Harness()
     scheduler = harness.scheduler

@@ -3,13 +3,15 @@ from unittest.mock import Mock
 import pytest
 
 from privmm.config import GIB, WorkerConfig
+from privmm.planning.memory import get_role_memory_bytes
+from privmm.scheduling.tuning import HELD_PIECE_MEMORY_FRACTION
 from privmm.worker import budgets
 
 
 @pytest.mark.parametrize(
     ("machine_bytes", "settings", "expected"),
     [
-        (10 * GIB, {}, (6, 7.5 * GIB, 8800)),
+        (10 * GIB, {}, (6, int(0.74 * 9.5 * GIB), 8800)),
         (GIB // 2, {}, (6, GIB // 8, 8800)),
         (10 * GIB, {"thread_count": 2, "memory_bytes": 5, "disk_bytes": 0}, (2, 5, 0)),
     ],
@@ -21,8 +23,26 @@ def test_budgets_follow_the_machine_unless_configured(
     (tmp_path / "set-0.share").write_bytes(bytes(1000))
     monkeypatch.setattr(budgets, "count_cores", lambda: 6)
     monkeypatch.setattr(budgets, "get_memory_bytes", lambda: machine_bytes)
+    monkeypatch.setattr(budgets, "is_memory_backed", lambda path: False)
     monkeypatch.setattr(budgets.shutil, "disk_usage", lambda path: Mock(free=10_000))
     config = WorkerConfig(
         credential_directory=tmp_path, coordinators=[], cache_directory=tmp_path, **settings
     )
     assert budgets.choose_budgets(config) == expected
+
+
+@pytest.mark.parametrize("total_bytes", [GIB, 4 * GIB, 64 * GIB])
+@pytest.mark.parametrize("disk_fraction", [None, 0.3])
+def test_shares_pieces_roles_and_a_cache_in_ram_fit_the_memory_limit(
+    tmp_path, monkeypatch, total_bytes, disk_fraction
+):
+    monkeypatch.setattr(budgets, "get_memory_bytes", lambda: total_bytes)
+    monkeypatch.setattr(budgets, "is_memory_backed", lambda path: True)
+    disk_bytes = disk_fraction and int(disk_fraction * total_bytes)
+    config = WorkerConfig(
+        credential_directory=tmp_path, coordinators=[], cache_directory=tmp_path, disk_bytes=disk_bytes
+    )
+    _, memory_bytes, cache_bytes = budgets.choose_budgets(config)
+    held_bytes = HELD_PIECE_MEMORY_FRACTION * memory_bytes + 2 * get_role_memory_bytes(memory_bytes)
+    assert cache_bytes == (disk_bytes or 0)
+    assert memory_bytes + held_bytes + cache_bytes < total_bytes - GIB // 4

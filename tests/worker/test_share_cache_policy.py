@@ -17,6 +17,7 @@ class Store:
 
     def __init__(self, memory_bytes, disk_bytes, files=None):
         self.files, self.writes, self.reports = dict(files or {}), [], []
+        self.prefetched_ids = []
         self.cache = ShareCache(
             self, memory_bytes, disk_bytes, dict(self.files), self.reports.append, lambda: None
         )
@@ -39,6 +40,9 @@ class Store:
     def read_share(self, share):
         self.cache.finish_read(share, True)
 
+    def prefetch_file(self, spec):
+        self.prefetched_ids.append(spec.sharing_id)
+
     def delete_file(self, sharing_id):
         del self.files[sharing_id]
 
@@ -60,6 +64,13 @@ def test_the_least_recently_used_share_that_is_not_pinned_is_evicted():
         store.cache.pin_share("b", count)
     store.receive_shares("de")
     assert store.losses == ["c", "b"]
+
+
+def test_a_preloaded_share_takes_free_memory_or_else_the_page_cache():
+    store = Store(20, 100, dict.fromkeys("abc", 10))
+    for sharing_id in "abcd":
+        store.cache.preload_share(create_spec(sharing_id, 10))
+    assert (list(store.buffers), store.prefetched_ids) == (["a", "b"], ["c"])
 
 
 def test_a_share_is_written_back_before_its_memory_is_needed():

@@ -30,7 +30,7 @@ class Cancel(Message, frozen=True):
 
 
 class Preload(Message, frozen=True):
-    """A task will soon need this share in memory."""
+    """A task will soon need this share, which may be on disk."""
 
     share: ShareSpec
 

@@ -78,6 +78,8 @@ class Job:
     reused: dict[tuple[int, int], list[Share]] = field(default_factory=dict)
     """Caches `Window.list_reused_shares`."""
     last_opened_index: int = -1
+    is_preloaded: bool = False
+    """Whether the workers were told to read its first share of B from their disks."""
     is_reported: bool = False
     """Whether the main process knows of its first task or block."""
     avoided_coordinator: str | None = None

@@ -283,8 +283,22 @@ class Window:
             class_counts[spec.size_class] += 1
         del self._partial_blocks[block]
 
+    def _preload_shares(self, job: Job, block_index: int) -> None:
+        """Announce the first share of B of `job`, and from its middle block that of the next job."""
+        blocks = [] if job.is_preloaded else [(job, block_index)]
+        job.is_preloaded = True
+        if block_index == job.spec.layout.block_count // 2:
+            later_jobs = (item for item in self.jobs.values() if item.pending and not item.is_preloaded)
+            if next_job := min(later_jobs, key=lambda item: item.get_priority(0), default=None):
+                blocks.append((next_job, next_job.pending[-1]))
+        for item, index in blocks:
+            item.is_preloaded, b = True, self.get_block_shares(item, index, 0)[1]
+            self._outbox.send_to_workers(self._fleet.list_keys(b.holders.held), Preload(b.spec))
+
     def _create_cell(self, job: Job, block_index: int, part_index: int) -> Cell:
         a, b = self.get_block_shares(job, block_index, part_index)
+        if b.spec.resident_bytes >= tuning.MIN_PRELOAD_BYTES and not part_index:
+            self._preload_shares(job, block_index)
         return Cell(
             Task(next(self._ids), job.spec.size_class, None, a.spec, b.spec),
             job,
@@ -304,9 +318,6 @@ class Window:
             del self.early_cells[cell.task.cell_id]
         else:
             cell = self._create_cell(block.job, block.index, block.opened_part_count)
-            # An early cell gives no such notice: the shares of several jobs would evict those in use.
-            if cell.b.spec.resident_bytes >= tuning.MIN_PRELOAD_BYTES and block.index == 0:
-                self._outbox.send_to_workers(self._fleet.list_keys(cell.b.holders.held), Preload(cell.b.spec))
         collector_keys = self._roles.assign_collectors(cell)
         cell.task = replace(cell.task, shard=shard.name, is_collected=bool(collector_keys))
         cell.state, cell.block = CellState.OPENING, block

@@ -43,6 +43,9 @@ class ShareStorage(Protocol):
     def read_share(self, share: CachedShare) -> None:
         """Start to fill a share's buffer from disk. `ShareCache.finish_read` follows."""
 
+    def prefetch_file(self, spec: ShareSpec) -> None:
+        """Start to read a share's file into the kernel's page cache."""
+
     def delete_file(self, sharing_id: str) -> None: ...
 
 
@@ -115,6 +118,13 @@ class ShareCache:
             self._lock_buffer(share)
             self._storage.read_share(share)
         return share if share and share.is_complete else None
+
+    def preload_share(self, spec: ShareSpec) -> None:
+        """It evicts nothing, since the shares in memory may be needed first."""
+        if self._has_room(spec.resident_bytes):
+            self.load_share(spec)
+        elif spec.sharing_id in self.files and spec.sharing_id not in self.resident:
+            self._storage.prefetch_file(spec)
 
     def finish_read(self, share: CachedShare, is_intact: bool) -> None:
         self._release_buffer(share)

@@ -5,6 +5,7 @@ All residues are packed as those of the largest prime. The digest covers the unp
 
 import contextlib
 import logging
+import os
 from pathlib import Path
 
 import numpy as np
@@ -80,6 +81,12 @@ class ShareFiles:
                 digest.update(residues.data)
             return file.read(digest.digest_size) == digest.digest()
         return False
+
+    def prefetch_share(self, sharing_id: str) -> None:
+        """Read the file into the page cache without a copy. POSIX_FADV_WILLNEED reads only a few MB."""
+        path = self._get_path(sharing_id)
+        with contextlib.suppress(OSError), path.open("rb") as file, open(os.devnull, "wb") as sink:
+            os.sendfile(sink.fileno(), file.fileno(), 0, path.stat().st_size)
 
     def delete_share(self, sharing_id: str) -> None:
         self._get_path(sharing_id).unlink(missing_ok=True)

@@ -15,6 +15,9 @@ from privmm.protocol.specs import ShareSpec
 from privmm.worker.share_cache import CachedShare, ShareCache
 from privmm.worker.share_files import ShareFiles, delete_share_files, get_unpacked_size
 
+_READER_COUNT = 2
+"""A small share then does not wait for a large one, and an idle core helps to unpack."""
+
 
 class ShareStore:
     def __init__(
@@ -26,7 +29,8 @@ class ShareStore:
         on_usable_share: Callable[[], None],
     ) -> None:
         self._files, self._loop = files, asyncio.get_running_loop()
-        self._reader, self._writer = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
+        self._reader, self._writer = ThreadPoolExecutor(_READER_COUNT), ThreadPoolExecutor(1)
+        self._prefetcher = ThreadPoolExecutor(1)
         sizes = {key: get_unpacked_size(size_bytes) for key, size_bytes in files.list_sizes().items()}
         self.cache = ShareCache(
             self, memory_bytes, get_unpacked_size(disk_bytes), sizes, send_report, on_usable_share
@@ -64,6 +68,9 @@ class ShareStore:
     def read_share(self, share: CachedShare) -> None:
         read = self._loop.run_in_executor(self._reader, self._files.read_share, share.id, _get_values(share))
         read.add_done_callback(lambda _: self.cache.finish_read(share, read.result()))
+
+    def prefetch_file(self, spec: ShareSpec) -> None:
+        self._prefetcher.submit(self._files.prefetch_share, spec.sharing_id)
 
     def delete_file(self, sharing_id: str) -> None:
         self._writer.submit(self._files.delete_share, sharing_id)

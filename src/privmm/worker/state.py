@@ -99,7 +99,7 @@ class WorkerState:
                 self._end_task(self.tasks[cell_id])
                 self.start_tasks()
             case commands.Preload(spec):
-                self._cache.load_share(spec)
+                self._cache.preload_share(spec)
             case commands.Forget(set_ids):
                 self._cache.forget_sets(set_ids)
 

@@ -32,7 +32,7 @@ _HONEST_PIECE_COUNTS = {"late": 3, "replay": 1} | dict.fromkeys(
 )
 _DEAF_BEHAVIORS = ("hoard", "refetch", "paused", "reconnect")
 """They take no task, and keep no tile."""
-_DISK_BYTES_PER_SECOND = 5e8
+_DISK_BYTES_PER_SECOND, _UNPACKED_BYTES_PER_SECOND = 5e8, 3e9
 
 
 class SimulatedProfile(NamedTuple):
@@ -71,7 +71,9 @@ class SimulatedWorker:
         self.state: WorkerState = WorkerState(self, self.cache, cluster.shards)
         add_collecting_roles(self.network, self)
         self.state.record_speed_probe(profile.macs_per_second)
-        self._downlink, self._uplink, self._disk = (Resource(self._clock) for _ in range(3))
+        self._downlink, self._uplink = Resource(self._clock), Resource(self._clock)
+        self._disk, self._prefetcher, self._unpacker = (Resource(self._clock) for _ in range(3))
+        self._prefetched_at: dict[str, float] = {}
         self._traffic_s = 0.0
         """The time that bytes and peer roles have taken of the whole processor. They preempt a task."""
         self._uploads = deque[tuple[str, Task]]()
@@ -135,10 +137,17 @@ class SimulatedWorker:
         pass
 
     def write_share(self, share: CachedShare) -> None:
-        self._clock.call_at(self._reserve_disk(share), self.cache.finish_write, share, True)
+        self._clock.call_at(self._reserve_disk(share.spec), self.cache.finish_write, share, True)
 
     def read_share(self, share: CachedShare) -> None:
-        self._clock.call_at(self._reserve_disk(share), self.cache.finish_read, share, True)
+        read_at = self._prefetched_at.pop(share.id, None) or self._reserve_disk(share.spec)
+        unpacked_at = self._unpacker.reserve_time(share.spec.resident_bytes / _UNPACKED_BYTES_PER_SECOND)
+        self._clock.call_at(max(read_at, unpacked_at), self.cache.finish_read, share, True)
+
+    def prefetch_file(self, spec: ShareSpec) -> None:
+        """It does not delay other requests, which the kernel interleaves. So it gets half of the rate."""
+        duration_s = 2 * spec.resident_bytes / _DISK_BYTES_PER_SECOND
+        self._prefetched_at[spec.sharing_id] = self._prefetcher.reserve_time(duration_s)
 
     def delete_file(self, sharing_id: str) -> None:
         pass
@@ -196,8 +205,8 @@ class SimulatedWorker:
         if self._is_answer_due(cell_id, self._release_task, cell_id):
             self.send_report(messages.Release(cell_id))
 
-    def _reserve_disk(self, share: CachedShare) -> float:
-        return self._disk.reserve_time(share.spec.resident_bytes / _DISK_BYTES_PER_SECOND)
+    def _reserve_disk(self, spec: ShareSpec) -> float:
+        return self._disk.reserve_time(spec.resident_bytes / _DISK_BYTES_PER_SECOND)
 
     def _draw_transfer_time(self, size_bytes: int) -> float:
         return self._clock.add_jitter(size_bytes / self.profile.transfer_bytes_per_second)
