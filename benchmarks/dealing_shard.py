@@ -65,7 +65,7 @@ class Session(Connection):
         super().connection_made(transport)
         point = len(self._shard.active) + 1
         self.key, self.identity = str(point), Identity("worker", str(point), point, "")
-        self.holder_id = shard_messages.get_holder_id(self.key, point)
+        self.holder_id = shard_messages.get_holder_id(self.key, point, "")
         self._shard.active[self.key] = self
         self._shard.directory.add_session(self, PeerEndpoint(os.urandom(32), 9), "127.0.0.1")
 
