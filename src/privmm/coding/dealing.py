@@ -62,10 +62,13 @@ def compute_tile_macs(
     contexts = [_start_mac(key, position) for key in keys]
     for start in range(0, coefficients.shape[2], _MAC_BLOCK_LENGTH):
         block = coefficients[..., start : start + _MAC_BLOCK_LENGTH]
+        buffer = np.empty((_MAC_GROUP_SIZE, len(block) * get_packed_size(block.shape[2])), np.uint8)
+        rows = [row.data for row in buffer[: len(points)]]
         for first in range(0, len(points), _MAC_GROUP_SIZE):
-            group = slice(first, first + _MAC_GROUP_SIZE)
-            for context, row in zip(contexts[group], multiply_and_pack(powers[:, group], block), strict=True):
-                context.authenticate_additional_data(row.data)
+            group = contexts[first : first + _MAC_GROUP_SIZE]
+            multiply_and_pack(powers[:, first : first + len(group)], block, buffer[: len(group)])
+            for context, row in zip(group, rows, strict=False):
+                context.authenticate_additional_data(row)
     return list(map(_finish_mac, contexts))
 
 
