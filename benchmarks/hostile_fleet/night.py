@@ -27,6 +27,7 @@ FLEETS = ("swinging", "fixed", "full", "healthy")
 """A tenth lies in all but `healthy`. Half are slowed in the first two: a changing half, or honest ones."""
 WORKER = SimulatedProfile(135e9, 4e8, memory_bytes=2700 << 20, disk_bytes=20 * 10**9)
 _INPUT_ENTRY_BYTES = 2
+_OUTAGE_S = 60.0
 _logger = logging.getLogger(__name__)
 
 
@@ -73,7 +74,7 @@ class Night(NamedTuple):
     """Of each coordinator's machine."""
     shard_slowdown: float = 1.0
     failover_at_s: float | None = None
-    """When the leader's machine is lost."""
+    """When the leader's machine loses power for _OUTAGE_S."""
 
     @property
     def settings(self):
@@ -176,6 +177,7 @@ class NightRun:
             cluster.clock.call_at(
                 started_at + night.failover_at_s, cluster.start_failover, 2.5, "coordinator-0"
             )
+            cluster.clock.call_at(started_at + night.failover_at_s + _OUTAGE_S, cluster.restart_coordinator)
         self._start_groups()
         with force_splits(night.splits), enlarge_tiles(night.tile_factor):
             count = night.simulated_job_count or night.cohort_count * night.model_count

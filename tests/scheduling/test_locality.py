@@ -3,7 +3,7 @@
 import heapq
 import itertools
 import random
-from collections import Counter, defaultdict
+from collections import Counter
 from typing import NamedTuple
 
 import pytest
@@ -79,11 +79,21 @@ def test_other_shards_take_the_blocks_of_a_machine_that_is_behind(job_counts, sl
     assert outcome.local_fraction > min_local_fraction
 
 
-@pytest.mark.parametrize(("local_job_count", "expected_sizes"), [(0, [1] * 8), (4, [4, 4]), (2, [2] * 4)])
-def test_one_job_of_each_part_advances_at_a_time(local_job_count, expected_sizes):
-    queue, groups = JobQueue(), defaultdict(list)
+@pytest.mark.parametrize("local_job_count", [0, 2, 4])
+def test_one_job_of_each_part_advances_at_a_time_and_they_start_one_after_another(local_job_count):
+    queue, harness = JobQueue(), Harness(worker_count=0)
+    for consumer_id, index in itertools.product(COORDINATORS, range(2)):
+        queue.add_job(f"{consumer_id}x{index}", (10_000, 1000, 100), ("a", "b"), consumer_id, consumer_id)
     for consumer_id, index in itertools.product(COORDINATORS, range(2)):
         run_id = f"{consumer_id}x{index}"
-        queue.add_job(run_id, (10_000, 1000, 100), ("a", run_id), consumer_id, consumer_id)
-        groups[queue.assign_group(run_id, 1.0, 1, local_job_count)].append(consumer_id)
-    assert [len(set(consumer_ids)) for consumer_ids in groups.values()] == expected_sizes
+        group, block_offset = queue.assign_priority(run_id, 1.0, 1, 40, local_job_count)
+        harness.add_job(run_id, 40, consumer=consumer_id, group=group, block_offset=block_offset)
+    blocks = list(harness.scheduler.window.iterate_pending_blocks())
+    starts = [position for position, (_, index) in enumerate(blocks) if index == 0]
+    assert all(later - earlier > 4 for earlier, later in itertools.pairwise(starts))
+    running, counts = set(), []
+    for job, index in blocks:
+        running ^= {job} if index in (0, 39) else set()
+        assert len({other.spec.run.consumer_id for other in running}) == len(running)
+        counts.append(len(running))
+    assert max(counts) == max(1, local_job_count)

@@ -96,6 +96,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     paths: Paths = DIRECT_PATHS
     local_coordinators: frozenset[str] = frozenset()
     """The coordinators on the consumer's machine, whose blocks reach it without crossing a link."""
+    block_offset: int = 0
+    """Added to a block's index to order the blocks of one group."""
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):

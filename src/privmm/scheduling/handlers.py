@@ -119,8 +119,7 @@ class EventHandlers:
 
     def _update_advance_interval(self) -> None:
         size_class = min((job.spec.size_class for job in self._window.jobs.values()), default=1)
-        interval_s = tuning.MIN_ADVANCE_INTERVAL_S * 2.0**size_class
-        self.advance_interval_s = min(interval_s, tuning.MAX_ADVANCE_INTERVAL_S)
+        self.advance_interval_s = tuning.ADVANCE_INTERVALS_S[: size_class + 1][-1]
 
     def _forget_sets(self, event: events.SetsDeleted, now: float) -> None:
         forgotten_ids = set(event.set_ids)

@@ -13,7 +13,7 @@ from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from privmm.coding.parameters import Layout
+from privmm.coding.parameters import Layout, divide_up
 from privmm.planning.cost_model import FleetSummary
 
 MAX_RUNNING_JOB_COUNT = 64
@@ -28,6 +28,8 @@ _JOB_OVERHEAD_S = 0.005
 """The coordinators' time for any job, which a plan's estimate omits."""
 _LOCAL_MEMORY_FRACTION = 0.75
 """Of a worker's memory. The rest holds the stripes in use, and the shares in transit."""
+_LOCAL_SKEW_FRACTION = 0.4
+"""Of a job's blocks: from the start of the first job that advances with others until that of the last."""
 _NOT_DUE = 1 << 62
 _MAX_EXPRESS_MACS = 1 << 22
 _MAX_EXPRESS_ENTRIES = 1 << 16
@@ -210,14 +212,10 @@ class JobQueue:
             size_class.max_finish_s = max(size_class.max_finish_s, quantum.finish_s)
             size_class.clock_s = size_class.max_finish_s - quantum.unfinished_count * quantum.job_cost_s
 
-    def assign_group(
-        self, run_id: str, cost_s: float, interleave_count: int, local_job_count: int = 0
-    ) -> tuple[int, ...]:
+    def assign_group(self, run_id: str, cost_s: float, interleave_count: int) -> tuple[int, ...]:
         """Return the job's priority in its size class. The first job of a quantum charges it to the flow.
 
-        `cost_s` is the time of the job's plan at the measured speeds of the fleet. A consumer on a
-        coordinator's machine has a `local_job_count`: so many consumers' jobs advance together, so that
-        each machine's shards have blocks of their own consumer to open.
+        `cost_s` is the time of the job's plan at the measured speeds of the fleet.
         """
         entry = self._entries[run_id]
         turn, position = entry.turn, entry.position
@@ -233,11 +231,25 @@ class JobQueue:
             flow.max_charged_sequence = max(flow.max_charged_sequence, turn.sequence)
             quantum = turn.quanta[entry.quantum_index] = _Quantum(finish_s, job_cost_s, job_count)
         finish_us = int(1e6 * quantum.finish_s)
-        turn_priority = position.due_at, finish_us, turn.sequence
-        if local_job_count > interleave_count:
-            consumer_index = list(turn.consumer_job_counts).index(entry.lane.consumer_id)
-            return *turn_priority, entry.round_index, consumer_index // local_job_count
-        return *turn_priority, position.job_index // interleave_count
+        return position.due_at, finish_us, turn.sequence, position.job_index // interleave_count
+
+    def assign_priority(
+        self, run_id: str, cost_s: float, interleave_count: int, block_count: int, local_job_count: int
+    ) -> tuple[tuple[int, ...], int]:
+        """Return the `group` and the `block_offset` of a job's JobSpec.
+
+        A consumer on a coordinator's machine has a `local_job_count`: so many consumers' jobs advance
+        together, so that each machine's shards have blocks of their own consumer to open. They start one
+        after another, so that a worker reads the next side b from its disk while it has tasks for the others.
+        """
+        group, entry = self.assign_group(run_id, cost_s, interleave_count), self._entries[run_id]
+        if local_job_count <= interleave_count:
+            return group, 0
+        consumer_ids = list(entry.turn.consumer_job_counts)
+        subgroup_index, member_index = divmod(consumer_ids.index(entry.lane.consumer_id), local_job_count)
+        sequence = entry.round_index * divide_up(len(consumer_ids), local_job_count) + subgroup_index
+        skew = _LOCAL_SKEW_FRACTION * member_index / local_job_count
+        return (*group[:-1], 0), int((sequence + skew) * block_count)
 
     def mark_reserved(self, run_id: str) -> None:
         """Note that the job holds result space. If it stops, it waits in a lane of its own kind.

@@ -132,6 +132,8 @@ class Prefetcher:
     def _add_holders(self, cell: Cell, now: float) -> None:
         """Give an open cell enough holders for the tasks that it lacks, counting those that await a wave."""
         fleet = self._fleet
+        if not any(fleet.usable - share.holders.held_or_pending for share in cell.reused):
+            return
         holders = eligible = cell.find_eligible_workers(fleet) - fleet.overdue - cell.assigned
         for share in cell.reused:
             if holders - share.holders.held_or_pending:

@@ -260,5 +260,7 @@ def _choose_queue_length(cell: Cell, worker: FleetWorker, assignment: Assignment
     )
     latency_s = assignment.unqueued_s + (0 if is_held else assignment.shard_s)
     busy_count = math.ceil(latency_s / assignment.service_s)
+    if cell.may_hold_pieces and cell.job.spec.is_b_reused and b.resident_bytes >= tuning.MIN_PRELOAD_BYTES:
+        busy_count += tuning.DISK_READ_TASK_COUNT
     fitting_count = int(tuning.QUEUE_MEMORY_FRACTION * worker.status.memory_bytes / task_bytes)
     return max(tuning.MIN_QUEUE_LENGTH, min(busy_count, fitting_count))

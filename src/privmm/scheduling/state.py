@@ -103,7 +103,7 @@ class Job:
         return bool(self.spec.local_coordinators) and shard.coordinator not in self.spec.local_coordinators
 
     def get_priority(self, block_index: int) -> Priority:
-        return self.spec.size_class, self.spec.group, block_index, self.sequence
+        return self.spec.size_class, self.spec.group, self.spec.block_offset + block_index, self.sequence
 
 
 class Demand(NamedTuple):

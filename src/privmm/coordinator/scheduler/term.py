@@ -20,7 +20,6 @@ from privmm.protocol.specs import Run
 from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
 from privmm.scheduling.state import Block, Job
-from privmm.scheduling.tuning import MAX_ADVANCE_INTERVAL_S
 from privmm.scheduling.worker_set import NO_WORKERS
 
 _SETTLE_TIMEOUT_S = 2.0
@@ -28,6 +27,8 @@ _FLEET_REPORT_INTERVAL_S = 1.0
 _MIN_FLEET_REPORT_DELAY_S = 0.02
 _FLEET_REPORT_DELAY_PER_WORKER_S = 5e-5
 """About 20 times what a report costs, so that a fleet's arrival does not take quadratic time."""
+_MAX_ADVANCE_DELAY_S = 0.008
+"""A slow `advance` delays the next by its own duration, up to this value."""
 _logger = logging.getLogger(__name__)
 
 
@@ -238,7 +239,7 @@ class Term:
             _logger.exception("scheduling_failed")
             raise SystemExit(1) from None
         # The loop accepts one connection in each iteration, so `advance` leaves it half of the time.
-        self._advance_duration_s = min(time.monotonic() - self._advanced_at, MAX_ADVANCE_INTERVAL_S)
+        self._advance_duration_s = min(time.monotonic() - self._advanced_at, _MAX_ADVANCE_DELAY_S)
         self._schedule_advance()
         fleet = self._scheduler.fleet
         state = fleet.usable, len(fleet.workers), len(fleet.live_shards)

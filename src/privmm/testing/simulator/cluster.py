@@ -179,6 +179,16 @@ class SimulatedCluster:
             self._running_shards.pop(name).stop_process()
         self.clock.call_at(self.clock.now + detection_s, self._start_epoch, self.term.epoch + 1)
 
+    def restart_coordinator(self) -> None:
+        """Start the shards that are down again, without their state."""
+        for name in sorted(self.shards.keys() - self._running_shards.keys()):
+            shard = SimulatedShard(self, name, self.shards[name].link, self.settings.shard_memory_bytes)
+            self.shards[name] = self._running_shards[name] = shard
+            self.term.send_event(events.ShardJoined(name, self.settings.shard_memory_bytes))
+            for worker in filter(lambda worker: worker.is_connected, self.workers.values()):
+                shard.add_session(worker)
+                self.term.send_event(events.ShardLinkChanged(name, worker.key, True))
+
     def _start_epoch(self, epoch: int) -> None:
         if epoch <= self.term.epoch:  # Two failures fell into one outage.
             return
@@ -367,6 +377,9 @@ class SimulatedCluster:
         client_link = self.clients[job.consumer_id].link if job.consumer_id else None
         local_shards = [name for name, shard in self.shards.items() if shard.link is client_link]
         local_job_count = count_local_jobs(layout, summary) if local_shards else 0
+        group, block_offset = self._queue.assign_priority(
+            run_id, choice.estimate.healthy_s, choice.interleave_count, layout.block_count, local_job_count
+        )
         return JobSpec(
             Run(
                 run_id,
@@ -379,9 +392,7 @@ class SimulatedCluster:
             ),
             layout,
             position.size_class,
-            self._queue.assign_group(
-                run_id, choice.estimate.healthy_s, choice.interleave_count, local_job_count
-            ),
+            group,
             choice.estimate.limit,
             a.reuse_count > 1 or layout.a in a.cached,
             b.reuse_count > 1 or layout.b in b.cached,
@@ -389,4 +400,5 @@ class SimulatedCluster:
             summary.shard_bytes_per_second,
             choice.workload.paths,
             frozenset(name.partition("/")[0] for name in local_shards),
+            block_offset,
         )

@@ -79,8 +79,7 @@ class SimulatedSession:
         if isinstance(message, Forward):
             self._shard.piece_receiver.check_forward(self, message)
         self._arrived_at = max(self._arrived_at, self._clock.now + MESSAGE_LATENCY_S)
-        deliver = self._worker.network.receive_shard_frame
-        self._clock.call_at(self._arrived_at, deliver, self._shard.name, message, None)
+        self._clock.call_at(self._arrived_at, self._deliver_frame, message, None)
 
     def send_payload(self, message: msgspec.Struct, payload: Any) -> None:
         """The payload of a Tile or a DealerTile is an EncodedTile."""
@@ -103,12 +102,16 @@ class SimulatedSession:
         self._acknowledgements.append((arrived_at + self._clock.round_trip_s, size_bytes))
         self._clock.call_at(arrived_at, self._deliver_payload, message, payload)
 
+    def _deliver_frame(self, message: Message, payload: memoryview | None) -> None:
+        if self._shard.is_running:
+            self._worker.network.receive_shard_frame(self._shard.name, message, payload)
+
     def _deliver_payload(self, message: Message, payload: memoryview) -> None:
         self._queued_bytes -= payload.nbytes
         if isinstance(message, Tile):
             self._worker.receive_tile(message, payload.nbytes)
         else:
-            self._worker.network.receive_shard_frame(self._shard.name, message, payload)
+            self._deliver_frame(message, payload)
         if not self.is_writable and self.get_write_buffer_size() <= _WRITE_LOW_WATER_BYTES:
             self.is_writable = True
             self._shard.distributor.state.resume_session(self)

@@ -49,11 +49,11 @@ class SimulatedShard:
         self.roles.append(self.distributor)
         self.piece_receiver = SimulatedPieceReceiver(cluster, self)
         self.roles.append(self.piece_receiver)
-        self._is_running = True
+        self.is_running = True
         self._projections = deque[tuple[str, int]](maxlen=_CACHED_PROJECTION_COUNT)
 
     def receive_command(self, command: ShardCommand) -> None:
-        if not self._is_running:
+        if not self.is_running:
             return
         match command:
             case OpenCell():
@@ -70,7 +70,7 @@ class SimulatedShard:
         self.distributor.state.cancel_transfers()
 
     def stop_process(self) -> None:
-        self._is_running = False
+        self.is_running = False
         self.end_epoch()
         for key in self.sessions:
             self._clock.send_message(self._cluster.workers[key].network.remove_shard, self.name)
@@ -95,7 +95,7 @@ class SimulatedShard:
 
     def receive_frame(self, key: str, message: Message, payload: memoryview | None) -> None:
         """Pass a message of a worker's peer role to the shard's side of that path."""
-        if not (self._is_running and key in self.sessions):
+        if not (self.is_running and key in self.sessions):
             return
         session = cast(WorkerSession, self.sessions[key])
         role = next((role for role in self.roles if isinstance(message, role.message_types)), ShardRole())
@@ -134,5 +134,5 @@ class SimulatedShard:
         self._clock.call_at(self._clock.now + delay_s + TIMER_RESOLUTION_S, callback)
 
     def send_event(self, message: Message) -> None:
-        if self._is_running:
+        if self.is_running:
             self._cluster.term.send_event(cast(Event, message))

@@ -200,8 +200,8 @@ class JobStarter:
             self._find_local_coordinators(consumer_id),
         )
         local_job_count = count_local_jobs(plan.layout, fleet) if local_coordinators else 0
-        group = self._table.queue.assign_group(
-            record.run_id, plan.cost_s, plan.interleave_count, local_job_count
+        group, block_offset = self._table.queue.assign_priority(
+            record.run_id, plan.cost_s, plan.interleave_count, plan.layout.block_count, local_job_count
         )
         if job.is_failing:
             group = self._table.queue.create_last_group()
@@ -223,6 +223,7 @@ class JobStarter:
                     fleet.shard_bytes_per_second,
                     plan.paths,
                     local_coordinators,
+                    block_offset,
                 )
             )
         )
