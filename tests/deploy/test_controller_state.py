@@ -169,7 +169,7 @@ def test_failing_launches_back_off_and_use_few_names():
     assert len(world.usable_names) == 10
 
 
-@pytest.mark.parametrize(("bottleneck", "expected_count"), [("client", 15), ("coordinators", 50)])
+@pytest.mark.parametrize(("bottleneck", "expected_count"), [("client", 20), ("coordinators", 50)])
 def test_idle_workers_are_released_and_return_when_they_limit(bottleneck, expected_count):
     world = start_world(100)
     for _ in range(5 * IDLE_TIMEOUT_S):
@@ -192,6 +192,15 @@ def test_brief_bottleneck_releases_nothing():
         world.demand |= {"bottleneck": bottleneck, "worker_busy_fraction": 0.0}
         world.advance(IDLE_TIMEOUT_S - 2)
     assert not world.terminations
+
+
+def test_fleet_near_its_bottleneck_seldom_changes_size():
+    world = start_world()
+    for _ in range(3600):
+        bottleneck = "coordinators" if len(world.usable_names) > 7 else "workers"
+        world.demand |= {"bottleneck": bottleneck, "worker_busy_fraction": 0.3}
+        world.advance(1)
+    assert 0 < max(world.terminations.values()) <= 7
 
 
 def test_fleet_that_is_still_starting_is_not_released():

@@ -5,7 +5,8 @@ import math
 from privmm.protocol.batch_api import BOTTLENECK_WINDOW_S
 from privmm.protocol.provisioning_api import FleetView
 
-_TARGET_BUSY_FRACTION = 0.7
+_TARGET_BUSY_FRACTION = 0.5
+"""Well below 0.7, from which the cluster calls the workers its bottleneck."""
 _SPARE_RATIO = 1.25
 """Of the workers that a job needs. The spares cover liars and reclaimed machines."""
 _MAX_KEPT_FRACTION = 0.8
@@ -24,6 +25,8 @@ class FleetSizer:
         self._idle_since: float | None = None
         self._trend, self._trend_since = "", 0.0
         self._peak_usable_count = 0
+        self._release_delay_s = 0.0
+        """It doubles whenever a release is undone, since each return of a machine costs new shares."""
         self._needed_count = 0
         """The largest since `_trend_since`."""
 
@@ -41,7 +44,7 @@ class FleetSizer:
             self._follow_demand(self._count_needed_workers(view, usable_count), now)
         elif view.job_count:
             self._has_started, self.target_count, self._trend = True, self._max_worker_count, ""
-            self._peak_usable_count = 0
+            self._peak_usable_count, self._release_delay_s = 0, max(BOTTLENECK_WINDOW_S, self._idle_timeout_s)
         else:  # These are the machines of an earlier controller.
             self.target_count = min(machine_count, self._max_worker_count)
 
@@ -53,9 +56,10 @@ class FleetSizer:
         if trend != self._trend:
             self._trend, self._trend_since, self._needed_count = trend, now, 0
         self._needed_count = max(self._needed_count, needed_count)
-        delay_s = max(BOTTLENECK_WINDOW_S, self._idle_timeout_s if trend == "shrink" else 0)
+        delay_s = self._release_delay_s if trend == "shrink" else BOTTLENECK_WINDOW_S
         if trend and now - self._trend_since >= delay_s:
             self.target_count, self._trend = self._needed_count, ""
+            self._release_delay_s *= 2 if trend == "grow" else 1
 
     def _count_needed_workers(self, view: FleetView, usable_count: int) -> int:
         # A smaller code would put more bytes on the coordinators' links.
