@@ -27,8 +27,14 @@ from privmm.protocol.batch_api import BatchStatus, PartStatus
 MIN_JOINT_UPLOAD_BYTES = 1 << 30
 TAKEOVER_DELAY_S = 2.0
 """How long the part that is assigned an upload has to claim it, once another part needs the matrix."""
+_MAX_POLL_PERIOD_S = 1.0
 _END_INDEX = 2**62
 _NAME_PATTERN = re.compile(r"batch-(?P<batch_id>[^-]+)-.*-[0-9a-f]{24}-(?P<group_index>[0-9]+)")
+
+
+def _wait_for_next_poll(started_at: float) -> None:
+    """Each poll is a linearizable read, so a long wait polls less often. That adds at most a tenth to it."""
+    time.sleep(min(max(POLL_PERIOD_S, (time.monotonic() - started_at) / 10), _MAX_POLL_PERIOD_S))
 
 
 def delete_shared_matrices(client: CoreClient, batch_ids: Collection[str]) -> None:
@@ -64,12 +70,12 @@ class SharedMatrices(BatchMatrices):
         self._local_hosts = connection.run(list_local_hosts(connection.transport.get_hosts()))
 
     def wait_for_window(self, group_index: int) -> None:
-        window = self._plan.window
+        window, started_at = self._plan.window, time.monotonic()
         if group_index >= window:
             while any(
                 part.progress.group_index + window <= group_index for part in self._list_running_parts()
             ):
-                time.sleep(POLL_PERIOD_S)
+                _wait_for_next_poll(started_at)
             self._delete_released_matrices(self._client.get_batch_status(self._ledger.batch_id))
 
     def sort_uploads(self, slots: Iterable[Slot]) -> list[Slot]:
@@ -88,9 +94,9 @@ class SharedMatrices(BatchMatrices):
             return super()._obtain_matrix(slot)
         key = compute_key(item.name, slot.variant, item.key)
         name, joint_upload = self._create_shared_name(item, key), self._create_joint_upload(slot, key)
-        takeover_at = time.monotonic() + TAKEOVER_DELAY_S
+        started_at = time.monotonic()
         while (matrix := self._client.find_matrix(name)) is None:
-            if not self._is_left_to_other_part(item, key, time.monotonic() < takeover_at):
+            if not self._is_left_to_other_part(item, key, time.monotonic() < started_at + TAKEOVER_DELAY_S):
                 try:
                     with self._claim_upload(key) as is_granted:
                         if is_granted and not self._client.find_matrix(name):
@@ -102,7 +108,7 @@ class SharedMatrices(BatchMatrices):
                         raise
             elif joint_upload:
                 joint_upload.send_invited_slice()
-            time.sleep(POLL_PERIOD_S)
+            _wait_for_next_poll(started_at)
         item.verify_key()  # Otherwise the key may be that of other content.
         return matrix
 
