@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import hmac
+import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -20,8 +21,10 @@ from privmm.protocol.commands import Message
 from privmm.protocol.peer_messages import Peer
 from privmm.worker.peers.roles import PeerNetwork, PeerRole
 
-_REPORT_DELAY_S = 0.02
-"""Hashes are gathered for this long."""
+_REPORT_DELAY_S, _URGENT_REPORT_DELAY_S = 0.25, 0.02
+"""Hashes are gathered for this long, because each message costs the shard a packet and a wake-up."""
+_URGENT_FRACTION = 7 / 8
+"""Of R. With this many parts, the next one may complete the cell."""
 
 _Reply = tuple[Message, Callable[[], Any]]
 """A message, and the function that computes its payload."""
@@ -69,6 +72,7 @@ class _Collection:
     replies: deque[_Reply] = field(default_factory=deque)
     """Those that the current request still needs."""
     is_computing: bool = False
+    report_at: float = math.inf
 
     def list_replies(self, request: Message) -> list[_Reply]:
         if not isinstance(request, messages.Interpolate | messages.FetchParts):
@@ -132,8 +136,11 @@ class Collector(PeerRole):
     def receive_from_peer(self, peer: Peer, message: Message, payload: memoryview | None) -> None:
         assert isinstance(message, messages.Part)
         if payload is not None and (collection := self.collections.get(message.collection_id)):
-            if not collection.unreported_rows:
-                self._network.call_later(_REPORT_DELAY_S, functools.partial(self._report_parts, collection))
+            is_urgent = len(collection.rows) >= _URGENT_FRACTION * collection.command.recovery_threshold
+            delay_s = _URGENT_REPORT_DELAY_S if is_urgent else _REPORT_DELAY_S
+            if (report_at := self._network.get_time() + delay_s) < collection.report_at:
+                collection.report_at = report_at
+                self._network.call_later(delay_s, functools.partial(self._report_parts, collection))
             collection.unreported_rows[peer.name] = collection.rows[peer.name]
 
     def _open_collection(self, shard: str, command: messages.OpenCollection) -> None:
@@ -149,8 +156,9 @@ class Collector(PeerRole):
             report = messages.PartsHeld(collection.command.collection_id, part_hashes)
             self._network.send_to_shard(collection.shard, report)
 
-        rows, collection.unreported_rows = collection.unreported_rows, {}
-        self._network.run_in_thread(functools.partial(collection.store.hash_parts, rows), send_hashes)
+        rows, collection.unreported_rows, collection.report_at = collection.unreported_rows, {}, math.inf
+        if rows:
+            self._network.run_in_thread(functools.partial(collection.store.hash_parts, rows), send_hashes)
 
     def _send_reply(self, collection: _Collection) -> None:
         """One payload is computed at a time, while the last one leaves. So a result takes no memory."""
