@@ -141,7 +141,8 @@ def force_splits(splits):
         return [] if transposed else [Code(*splits, *masks, problem.prime_count)]
 
     planner.plan_product.cache_clear()
-    with mock.patch.object(planner, "_iterate_codes", iterate_codes) if splits else contextlib.nullcontext():
+    patch = mock.patch.multiple(planner, _iterate_codes=iterate_codes, _MAX_COLLECTED_RECOVERY_FRACTION=1)
+    with patch if splits else contextlib.nullcontext():
         yield
     planner.plan_product.cache_clear()
 

@@ -4,6 +4,7 @@ from unittest.mock import Mock
 
 from privmm.protocol import collecting_messages as messages
 from privmm.protocol.peer_messages import Peer
+from privmm.testing.simulator.clock import Clock
 from privmm.worker.peers.collector import Collector
 
 KEY, PART_BYTES = b"k" * 32, 150
@@ -41,3 +42,19 @@ def test_collections_beyond_the_budget_are_refused_until_others_end():
         True,
         False,
     ] * 2
+
+
+def test_hashes_are_reported_together_and_at_once_when_the_cell_is_nearly_full():
+    clock = Clock(0)
+    network = Mock(get_time=lambda: clock.now, run_in_thread=lambda function, finish: finish(function()))
+    network.call_later = lambda delay_s, callback: clock.call_at(clock.now + delay_s, callback)
+    open_collection(collector := Collector(network, 1 << 20), 1)
+    for name in "abcd":
+        assert begin_part(collector, name)
+        collector.receive_from_peer(Peer(name, 1, b""), messages.Part(1, b""), memoryview(b""))
+        clock.run_until(lambda: False, 0.03)
+    assert [list(call.args[1].part_hashes) for call in network.send_to_shard.call_args_list[1:]] == [
+        list("abcd")
+    ]
+    clock.run_until(lambda: False, 1)
+    assert network.send_to_shard.call_count == 2
