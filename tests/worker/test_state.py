@@ -54,8 +54,10 @@ class Driver:
     def cancel_computation(self, task):
         assert task in self.running
 
-    def send_report(self, message):
+    def send_report(self, message, is_urgent=True):
         self.reports.append(message)
+        if is_urgent:
+            self.flushed_count = len(self.reports)
 
     def send_offer(self, shard, offer):
         assert shard in self.shard_names
@@ -90,6 +92,18 @@ def test_a_held_piece_outlives_its_shares_and_a_lost_connection_until_a_shard_is
     driver.state.receive_command(create_task(1, "s1", width))
     driver.state.receive_grant(1)
     assert (driver.pieces, driver.running) == ([("s1", 1)], [])
+
+
+def test_finished_pieces_are_reported_together_before_the_queue_is_short():
+    driver = Driver()
+    driver.receive_shares(create_task(0, None))
+    for cell_id in range(6):
+        driver.state.receive_command(create_task(cell_id, None))
+    unsent_counts = []
+    for _ in range(4):
+        driver.finish_computation()
+        unsent_counts.append(len(driver.reports) - driver.flushed_count)
+    assert any(unsent_counts[:2]) and not any(unsent_counts[2:])
 
 
 def test_a_shard_that_is_named_during_the_computation_gets_the_offer():

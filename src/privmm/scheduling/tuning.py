@@ -54,8 +54,9 @@ MIN_PRELOAD_BYTES = 32 << 20
 
 MIN_QUEUE_LENGTH = 2
 """A worker computes one task while the piece of the last one leaves."""
-DISK_READ_TASK_COUNT = 2
-"""Further tasks, which a worker runs while others wait for a large share of side b from its disk."""
+DISK_READ_TASK_COUNT = 4
+"""Further tasks, which a worker runs while others wait for a large share of side b from its disk.
+It also reports their pieces together."""
 QUEUE_MEMORY_FRACTION = 0.5
 """Of a worker's memory: the shares and pieces of its queued tasks, which it cannot evict."""
 EXPRESS_SPARE_FRACTION = 0.25
@@ -155,5 +156,5 @@ SLOW_LINK_FRACTION = 0.6
 FIRST_SHARE_WEIGHT = 0.1
 """The part of a cell's weight that a share earns if the worker lacks the cell's other share."""
 
-ADVANCE_INTERVALS_S = (0.001, 0.002, 0.004, 0.008, 0.008, 0.008, 0.008, 0.008, 0.024)
+ADVANCE_INTERVALS_S = (0.001, 0.002, 0.004, 0.008, 0.008, 0.008, 0.008, 0.024)
 """By the smallest job's size class: events are gathered for this long after an `advance`."""

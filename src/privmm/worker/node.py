@@ -163,9 +163,9 @@ class Worker:
     def send_offer(self, shard: str, offer: messages.Offer) -> None:
         self.connector.shards[shard].send_message(offer)
 
-    def send_report(self, message: commands.Message) -> None:
+    def send_report(self, message: commands.Message, is_urgent: bool = True) -> None:
         if self.connector.control:
-            self.connector.control.send_message(message)
+            self.connector.control.send_message(message, is_urgent)
 
     # Events from connections.
 

@@ -17,6 +17,8 @@ from privmm.worker.share_cache import ShareCache
 
 _PROBE_WEIGHT_S = 1e-5
 """The start-up probe counts as a task of this duration, so that the first real task outweighs it."""
+_MIN_QUEUED_TASK_COUNT, _MIN_QUEUED_S = 4, 0.2
+"""With this much work left, a PieceHeld waits for the next ones, so that one packet brings several tasks."""
 _SPEED_CHANGE_FACTOR = 2.0
 """A speed that has changed by this factor is reported at once."""
 
@@ -53,7 +55,7 @@ class WorkerActions(Protocol):
     def cancel_computation(self, task: WorkerTask) -> None:
         """The piece of a running task will be discarded, so the computation may end early."""
 
-    def send_report(self, message: commands.Message) -> None:
+    def send_report(self, message: commands.Message, is_urgent: bool = True) -> None:
         """Send to the scheduler, if there is one."""
 
     def send_offer(self, shard: str, offer: messages.Offer) -> None: ...
@@ -135,7 +137,9 @@ class WorkerState:
         task.piece = piece
         self._deliver_piece(task, is_granted=False)
         if command.cell_id in self.tasks:
-            self._actions.send_report(messages.PieceHeld(command.cell_id))
+            count = sum(other.piece is None for other in self.tasks.values())
+            is_urgent = count < _MIN_QUEUED_TASK_COUNT or count * duration_s < _MIN_QUEUED_S
+            self._actions.send_report(messages.PieceHeld(command.cell_id), is_urgent)
         if not task.is_express:
             self.compute_rate.add_sample(count_task_macs(command.a, command.b), duration_s)
         old, new = self._reported_status, self._actions.get_status()

@@ -19,6 +19,8 @@ from privmm.scheduling import events
 
 _REPORT_DELAY_S = 0.003
 """Verdicts are gathered for this long, except a cell's last."""
+_LONG_REPORT_DELAY_S, _LARGE_PIECE_BYTES = 0.08, 1 << 19
+"""The same for a collected cell with such pieces. It lasts seconds, and each report wakes the scheduler."""
 
 
 @dataclass
@@ -49,6 +51,8 @@ class PieceReceiverState:
         self._grant_timer_at = math.inf
         self._verdicts: dict[int, _Verdicts] = {}
         """By cell: those that are not yet reported."""
+        self._report_delay_s = math.inf
+        """Of the timer that will report the verdicts."""
         self._backlogged_ids: set[int] = set()
 
     def open_cell(self, cell_id: int, cell: CellPieces) -> None:
@@ -138,8 +142,11 @@ class PieceReceiverState:
             self._get_verdicts(cell_id)
 
     def _get_verdicts(self, cell_id: int) -> _Verdicts:
-        if not self._verdicts:
-            self._actions.call_later(_REPORT_DELAY_S, self._report_verdicts)
+        collected = self.collections.cells.get(cell_id)
+        is_large = collected and collected.pieces.piece_size_bytes >= _LARGE_PIECE_BYTES
+        if (delay_s := _LONG_REPORT_DELAY_S if is_large else _REPORT_DELAY_S) < self._report_delay_s:
+            self._report_delay_s = delay_s
+            self._actions.call_later(delay_s, self._report_verdicts)
         return self._verdicts.setdefault(cell_id, _Verdicts())
 
     def _report_verdicts(self) -> None:
@@ -151,6 +158,7 @@ class PieceReceiverState:
                 events.PiecesChecked(cell_id, *keys, is_backlogged, verdicts.push_states)
             )
         self._verdicts.clear()
+        self._report_delay_s = math.inf
 
     def _issue_grants(self) -> None:
         now = self._actions.get_time()

@@ -76,6 +76,7 @@ class SimulatedWorker:
         self._prefetched_at: dict[str, float] = {}
         self._traffic_s = 0.0
         """The time that bytes and peer roles have taken of the whole processor. They preempt a task."""
+        self._unsent_events = deque[Event]()
         self._uploads = deque[tuple[str, Task]]()
         self._piece_count, self._reported_at, self._reconnect_at = 0, 0.0, 0.0
 
@@ -180,13 +181,15 @@ class SimulatedWorker:
     def cancel_computation(self, task: WorkerTask) -> None:
         """The kernel cannot be interrupted."""
 
-    def send_report(self, message: Message) -> None:
+    def send_report(self, message: Message, is_urgent: bool = True) -> None:
+        """A report that is not urgent leaves with the next urgent one."""
         event: Event = WorkerReported(self.key, message)
         if isinstance(message, messages.Register):
             point, round_trip_s = self.identity.point, self._clock.round_trip_s
             event = WorkerJoined(self.key, message.status, message.sharing_ids, point, round_trip_s)
-        if self.is_connected:
-            self._cluster.term.send_event(event)
+        self._unsent_events.append(event)
+        while is_urgent and self.is_connected and self._unsent_events:
+            self._cluster.term.send_event(self._unsent_events.popleft())
 
     def send_offer(self, shard: str, offer: messages.Offer) -> None:
         if self._is_answer_due(offer.cell_id, self.send_offer, shard, offer):
