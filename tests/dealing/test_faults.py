@@ -255,7 +255,8 @@ def test_a_worker_without_a_port_receives_and_does_not_deal():
     assert not portless.list_received(messages.OpenDealing) and not list_direct_workers(mesh)
 
 
-def test_recipients_that_pull_at_different_times_share_few_evaluations(monkeypatch):
+@pytest.mark.parametrize("is_memory_full", [False, True])
+def test_recipients_that_pull_at_different_times_share_few_evaluations(monkeypatch, is_memory_full):
     mesh = Mesh()
     dealer = mesh.workers[0].dealer
     dealer.evaluate_subshares = evaluate_subshares = Mock(wraps=dealer.evaluate_subshares)
@@ -265,7 +266,11 @@ def test_recipients_that_pull_at_different_times_share_few_evaluations(monkeypat
         mesh.order_share(mesh.workers[8:], mesh.workers[:8])
         mesh.run_until(lambda: not mesh.state.transfers)
     size_bytes = next(iter(mesh.dealings.values())).subshare_size_bytes
-    monkeypatch.setattr("privmm.worker.peers.dealer._MAX_EVALUATED_BYTES", 4 * size_bytes)
+    if is_memory_full:
+        mesh.clock.run_until(lambda: False, 0.01)
+        dealer._free_bytes = 0
+    else:
+        monkeypatch.setattr("privmm.worker.peers.dealer._MAX_EVALUATED_BYTES", 4 * size_bytes)
     mesh.run_until_idle()
     assert evaluate_subshares.call_count == 5 and not list_direct_workers(mesh)
 

@@ -18,8 +18,8 @@ from privmm.worker.peers.roles import PeerNetwork, PeerRole
 _GATHER_S_PER_BYTE = 1e-8
 """Pulls wait this long for each byte of the dealing, because each evaluation reads all of it."""
 _MAX_EVALUATED_BYTES = 16 << 20
-"""Of one evaluation. It includes recipients that have not pulled yet, while their subshares fit the memory
-that is free of tiles. Otherwise recipients whose queues differ would each cost an evaluation."""
+"""Of one evaluation. It includes recipients that have not pulled yet, while all unsent subshares fit this
+or the memory that is free of tiles. Otherwise each late recipient would cost an evaluation."""
 
 
 @dataclass(eq=False)
@@ -146,7 +146,8 @@ class Dealer(PeerRole):
             if not (peer in dealing.subshares or peer in dealing.pulls)
         ]
         peers = pulled[: 1 + _MAX_EVALUATED_BYTES // size_bytes]
-        max_count = min(_MAX_EVALUATED_BYTES, self._free_bytes - unsent_bytes) // size_bytes
+        room_bytes = max(_MAX_EVALUATED_BYTES, self._free_bytes) - unsent_bytes
+        max_count = min(_MAX_EVALUATED_BYTES, room_bytes) // size_bytes
         peers += others[: max(0, max_count - len(peers))]
         dealing.is_busy = bool(pulled)
         if pulled:
