@@ -27,6 +27,8 @@ class Task(Message, frozen=True):
 
 class Cancel(Message, frozen=True):
     cell_id: int
+    is_urgent: bool = True
+    """False if it only frees a delivered piece. It then shares the packet of the worker's next command."""
 
 
 class Preload(Message, frozen=True):

@@ -29,7 +29,7 @@ _TCP_INFO_RTT = struct.Struct("=68xII")  # tcpi_rtt and tcpi_rttvar, in microsec
 _TCP_INFO_SEGMENTS = struct.Struct("=100xI52xI")  # tcpi_total_retrans and tcpi_data_segs_out.
 _TLS_RECORD_BYTES = 1 << 14
 _MAX_WAKEUP_BYTES = 1 << 19
-_DEFERRED_FLUSH_S = 0.1
+_DEFERRED_FLUSH_S = 0.5
 _TCP_NOTSENT_LOWAT = 25  # The socket module lacks it in builds against old headers, such as conda-forge's.
 _DISCARD_BUFFER = memoryview(bytearray(1 << 16))
 _encoder = msgspec.msgpack.Encoder()
@@ -174,7 +174,7 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
         self.send_frame(encode_frame(message), is_urgent)
 
     def send_frame(self, frame: bytes, is_urgent: bool = True) -> None:
-        """Queue a frame. It is written at the end of this loop iteration, or within 0.1 s if not urgent."""
+        """Queue a frame. It is written at the end of this loop iteration, or within 0.5 s if not urgent."""
         self._outbox.append(frame)
         if is_urgent and not self._is_flush_urgent:
             self._is_flush_urgent = True

@@ -16,7 +16,7 @@ from privmm.coordinator.scheduler.workers import WorkerLinks
 from privmm.protocol.commands import CloseBlock, Message, ShardCommand, WorkerCommand
 from privmm.protocol.identity import Identity
 from privmm.protocol.messages import AccessReplica
-from privmm.protocol.specs import Run
+from privmm.protocol.specs import Run, count_task_macs
 from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
 from privmm.scheduling.state import Block, Job
@@ -29,6 +29,8 @@ _FLEET_REPORT_DELAY_PER_WORKER_S = 5e-5
 """About 20 times what a report costs, so that a fleet's arrival does not take quadratic time."""
 _MAX_ADVANCE_DELAY_S = 0.008
 """A slow `advance` delays the next by its own duration, up to this value."""
+_PAUSE_TASK_FRACTION, _MIN_PAUSE_S, _MAX_PAUSE_S = 0.1, 0.002, 0.01
+_MIN_PAUSE_EVENT_COUNT = 3
 _logger = logging.getLogger(__name__)
 
 
@@ -63,6 +65,8 @@ class Term:
         self._timer: asyncio.Handle | None = None
         self._advance_at, self._advanced_at, self._started_at = math.inf, 0.0, time.monotonic()
         self._advance_duration_s = 0.0
+        self._event_count = 0
+        """Since the last `advance`."""
         self._reported_faults: dict[str, str] = {}
         self._is_settled = self._is_closed = self._is_report_scheduled = False
         self._reported_fleet: tuple[object, ...] = ()
@@ -139,6 +143,7 @@ class Term:
             self._send_to_main(messages.PlanStalled(self.epoch, run, responsive_count))
 
     def _handle_event(self, event: events.Event) -> None:
+        self._event_count += 1
         self._scheduler.handle_event(event, time.monotonic())
         if type(event) is events.PiecesChecked:
             for session in filter(None, map(self._workers.table.active.get, event.accepted_keys)):
@@ -229,6 +234,18 @@ class Term:
             self._advance_at = time_s
             self._timer = self._loop.call_later(max(0.0, time_s - time.monotonic()), self._advance)
 
+    def _gather_messages(self) -> None:
+        """Block a busy loop briefly, so that one wake-up and one `advance` serve many messages.
+
+        The pause is a fraction of the most urgent task, which the workers' queues cover.
+        """
+        is_busy, self._event_count = self._event_count >= _MIN_PAUSE_EVENT_COUNT, 0
+        if is_busy and self._is_settled and (cells := self._scheduler.window.incomplete):
+            task, pace = cells[0].task, self._scheduler.fleet.pace
+            duration_s = count_task_macs(task.a, task.b) / (pace.macs_per_second * pace.thread_counts[-1])
+            if (pause_s := min(_PAUSE_TASK_FRACTION * duration_s, _MAX_PAUSE_S)) >= _MIN_PAUSE_S:
+                self._loop.call_soon(time.sleep, pause_s)  # After the commands of this `advance` have left.
+
     def _advance(self) -> None:
         if self._is_closed:
             return
@@ -240,6 +257,7 @@ class Term:
             raise SystemExit(1) from None
         # The loop accepts one connection in each iteration, so `advance` leaves it half of the time.
         self._advance_duration_s = min(time.monotonic() - self._advanced_at, _MAX_ADVANCE_DELAY_S)
+        self._gather_messages()
         self._schedule_advance()
         fleet = self._scheduler.fleet
         state = fleet.usable, len(fleet.workers), len(fleet.live_shards)

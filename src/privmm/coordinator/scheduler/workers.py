@@ -10,7 +10,7 @@ from privmm.coordinator.messages import ReplicaReturned, SetsReported
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.protocol import messages
-from privmm.protocol.commands import Message
+from privmm.protocol.commands import Cancel, Message
 from privmm.protocol.connection import encode_frame, is_local_connection
 from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
@@ -57,8 +57,9 @@ class WorkerLinks:
 
     def send_message(self, keys: Sequence[str], message: Message) -> None:
         frame = encode_frame(message) if keys else b""
+        is_urgent = not isinstance(message, Cancel) or message.is_urgent
         for session in filter(None, map(self.table.active.get, keys)):
-            session.send_frame(frame)
+            session.send_frame(frame, is_urgent)
 
     def drop_silent_workers(self) -> None:
         since = time.monotonic() - SILENCE_TIMEOUT_S
