@@ -49,7 +49,7 @@ def run_nights(options, directory, stack):
         return len(names)
 
     threading.Thread(target=count_machines).start()
-    for night in (1, 2, 3):
+    for night in options.nights:
         write_inputs(directory / "night", night, options.shape, options.counts)
         result = run_night(cluster, directory / "night", options.workers, provider.list_names, inject_faults)
         launched_names = provider.read_log("launch")
@@ -72,6 +72,7 @@ def main():
     parser.add_argument("--shape", type=int, nargs=3, default=(10_000, 4000, 400))
     parser.add_argument("--counts", type=int, nargs=2, default=(4, 8), help="Of features and weights.")
     parser.add_argument("--idle-timeout-s", type=float, default=20)
+    parser.add_argument("--nights", type=int, nargs="+", default=(1, 2, 3))
     parser.add_argument("--log", type=Path, default=Path("/dev/null"), help="The controller's.")
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
         run_nights(parser.parse_args(), Path(directory), stack)
