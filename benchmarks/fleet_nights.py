@@ -70,7 +70,7 @@ def main():
     parser.add_argument("--workers", type=int, default=100)
     parser.add_argument("--threshold", type=int, default=10)
     parser.add_argument("--shape", type=int, nargs=3, default=(10_000, 4000, 400))
-    parser.add_argument("--counts", type=int, nargs=2, default=(4, 8), help="Of features and weights.")
+    parser.add_argument("--counts", type=int, nargs=2, default=(6, 10), help="Of features and weights.")
     parser.add_argument("--idle-timeout-s", type=float, default=20)
     parser.add_argument("--nights", type=int, nargs="+", default=(1, 2, 3))
     parser.add_argument("--log", type=Path, default=Path("/dev/null"), help="The controller's.")

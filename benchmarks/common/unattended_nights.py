@@ -76,4 +76,5 @@ def run_night(cluster, directory, worker_count, list_names, inject_faults):
     record_time("batch_s", lambda: True)
     record_time("no_machine_s", lambda: not list_names())
     assert batch.returncode == 0, summary
-    return times | {"exact_product_count": check_outputs(directory)}
+    traffic = {key: summary[key] for key in ("sent_bytes", "received_bytes", "bottleneck")}
+    return times | traffic | {"exact_product_count": check_outputs(directory)}
