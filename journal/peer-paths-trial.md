@@ -40,3 +40,36 @@ The comparison needs coordinators of four cores, as in the night, and more reuse
 The first trial left the question open: how do direct, dealt, and dealt and collected compare on one cluster, and what does a worker's second core gain? One machine has neither the tunnel nor the cores.
 This cluster has three of the night's coordinators (4 cores, 4 shards, one `--part` each) and a quarter of its fleet: 76 workers with T = 7, on 38 machines of four cores.
 Half the night's inner dimension then keeps the ratio of the workers' time to the trusted machines'. The batch is 2 x 9 jobs of 75,000 x 10,000 x 4,000.
+
+## The comparison: result
+
+Commit 8a5e82ff, one run of each, in this order, after a small batch that caught the 7 liars and opened the peers' connections. A changing half was slowed 3x, and every product was exact.
+A one-core worker was pinned to one core of the same machine, so its tunnel had the others: a real one-core machine would be slower.
+
+| path | cores of a worker | K, P, L | seconds | GB a job on the coordinators' links | coordinators' CPU-seconds a job |
+|---|---|---|---|---|---|
+| dealt and collected | 2 | 7, 1, 2 | 138 | 5.5 | 34 |
+| dealt | 2 | 12, 1, 2 | 137 | 7.9 | 32 |
+| direct | 2 | 12, 1, 2 | 179 | 12.4 | 37 |
+| dealt and collected | 1 | 7, 1, 2 | 179 | 5.7 | 38 |
+| dealt | 1 | 8, 1, 2 | 157 | 8.6 | 36 |
+| direct | 1 | 12, 1, 2 | 198 | 12.8 | 41 |
+
+Each time includes 19 s of hashing and uploads, in which nothing else ran. A product has 1.8 GB.
+
+- **Dealing gains 1.3x by itself,** with either worker. A quarter of the fleet understates it: a direct share goes to 69 workers here, and to 270 in the night.
+- **Collecting gained nothing with two cores, and lost 14% with one.** It halved the inbound bytes, and left each coordinator 1.4 idle cores where dealing alone left 0.5. But the workers then were the limit, and the planner's
+  code for that case costs them a quarter more. So it pays only where the coordinators are the limit, and the planner has to choose it from the rates.
+- **A worker's second core gains 1.10x on the direct path,** 1.15x with dealing, and 1.29x with both. So the larger workers alone would have made a night of about 70 minutes out of the first one's 78.
+
+## The rehearsal
+
+The same cluster then ran commit 14f64bf4, with the first tuning and `auto`, which chose both paths. It was cold, with its liars still in the fleet, and took 137 s: no faster.
+The coordinators were now saturated while shares went out. It showed three things that one machine had not:
+
+- The scheduler took 0.8 ms for each task, 60% of it for single small messages. At the night's 1,700 tasks a second it would have needed more than its one core.
+- In a batch of 45 jobs, the leader and its part lost power for 30 s. The batch ended exactly and without help, but in 372 s where about 270 were due. The absent part's products were stored, with their copies, and the
+  returned coordinator's shards stayed nearly idle to the end.
+- Workers peaked at 3.7 GiB with 2.6 for shares.
+
+The cluster took 104 core-hours in all.
