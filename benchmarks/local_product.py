@@ -1,6 +1,6 @@
 """Time the night on this machine alone, with every core busy: by float64 BLAS, and by privmm's own kernel.
 
-Usage: python -m benchmarks.local_product [--seconds 10]
+Usage: python -m benchmarks.local_product [--seconds 30]
 Each process multiplies stripes of a cohort by one model, from int16 to the int64 product, for that long.
 Unset OPENBLAS_CORETYPE so that BLAS uses its best kernel.
 """
@@ -62,7 +62,7 @@ def measure_row_rate(prepare, seconds):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--seconds", type=float, default=30)
     seconds, core_count = parser.parse_args().seconds, len(os.sched_getaffinity(0))
     keep_freed_buffers()
     compile_kernels()
