@@ -21,6 +21,10 @@ A rehearsal had three coordinators, three parts and 72 jobs. One part was killed
 **It also showed a fault that I had not expected.** The part's oldest cohort ran last, after two later ones, so the window drained. A turn was charged when its first job started.
 The new leader starts no job of an absent consumer for 15 s, and the other parts had charged the later turns by then. A consumer's turn now ranks no later than its own later turns.
 
+On three real coordinators, a part that returned after 36 s then read nothing for 55 s. Three of its jobs had started as stored ones 15 s after the failover. They took the links
+for their copies, and could not be read before their last blocks. An absent consumer's jobs now wait up to 180 s while another consumer has jobs.
+In the same run, an upload of 1.5 GB took 100 s beside the repair and those copies, against 23 and 29 s without them, and the window drained. A window of four cohorts is the remedy at hand.
+
 The second night suggested that a returning part should compute the current cohort first. I did not build it: its old jobs pin their cohorts' disk space and shares, so finishing them first frees both.
 
 ## Hashing

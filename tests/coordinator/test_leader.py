@@ -311,3 +311,27 @@ async def test_plan_for_a_consumer_is_not_transposed_for_a_small_gain(leader, mo
     stored = await leader.start_job(await leader.create_inputs((2000, 500, 2000)))
     streamed = await leader.start_job(await leader.create_inputs((2000, 500, 2000)), consumer_id="consumer")
     assert stored.layout.a.transposed and streamed.run.consumer_id == "consumer"
+
+
+@pytest.mark.parametrize("outcome", ["return", "timeout", "idle"])
+async def test_jobs_of_an_absent_consumer_wait_while_another_has_jobs(leader, monkeypatch, outcome):
+    leader.set_fleet(POINTS, shard_memory_bytes=64 << 20)
+    directory, table = leader.dispatcher.streams, leader.dispatcher._table
+    poll = StreamPoll(session_id="session", delivered_rows={}, reading_run_ids=())
+    jobs = {}
+    for consumer_id in ("absent", "present"):
+        await directory.poll(consumer_id, poll)
+        spec = await leader.start_job(await leader.create_inputs(SHAPE), consumer_id=consumer_id)
+        jobs[consumer_id] = table.jobs[spec.run.run_id]
+    directory._consumers["present"].polled_at = float("inf")
+    directory._consumers["absent"].polled_at -= streams.CONSUMER_LEASE_S
+    await leader.wait_until(lambda: directory._consumers["absent"].has_lapsed)
+    assert not directory.is_ready(jobs["absent"]) and jobs["absent"].run is None
+    if outcome == "return":
+        await directory.poll("absent", poll)
+    elif outcome == "timeout":
+        monkeypatch.setattr(streams, "RETURN_TIMEOUT_S", 0.0)
+    else:
+        await leader.expire_job(spec)
+    await leader.wait_until(lambda: jobs["absent"].run)
+    assert jobs["absent"].run.consumer_id == ("absent" if outcome == "return" else None)

@@ -27,6 +27,9 @@ from privmm.scheduling.tuning import CONSUMER_MEMORY_FRACTION
 
 _MAX_BAND_BYTES = 1 << 30
 _LEASE_CHECK_INTERVAL_S = 1.0
+RETURN_TIMEOUT_S = 180.0
+"""While other consumers have jobs, an absent one's wait this long. A stored product crosses the links twice
+more, and cannot be read before its last block."""
 _READ_TIMEOUT_S = 5.0
 """A consumer that has read no row for this long is blocked."""
 _MAX_READ_TIMEOUT_S = 80.0
@@ -42,6 +45,8 @@ class _Consumer:
     session_id: str | None = None
     """None before the first poll, and after the lease has lapsed."""
     has_lapsed: bool = False
+    may_store: bool = False
+    """Whether it has lapsed, and its jobs no longer wait for its return."""
     local_hosts: tuple[str, ...] = ()
     delivered_rows: dict[str, int] = field(default_factory=dict)
     reading_run_ids: set[str] = field(default_factory=set)
@@ -68,12 +73,12 @@ class Streams:
         table.on_stop = self._forget_blocks
 
     def is_ready(self, job: ActiveJob) -> bool:
-        """Whether the job's consumer is known to be present, or absent."""
+        """Whether the job's consumer is present, or is no longer awaited."""
         record = job.record
         if record.consumer_id is None:
             return True
         consumer = self._get_consumer(record.consumer_id)
-        return consumer.has_lapsed or consumer.session_id is not None
+        return consumer.may_store or consumer.session_id is not None
 
     def has_space(self, record: JobRecord) -> bool:
         """Whether the product fits its consumer's result space. One product may exceed that alone."""
@@ -169,6 +174,8 @@ class Streams:
         if now < self._check_at:
             return self._check_at - now
         self._check_at = now + _LEASE_CHECK_INTERVAL_S
+        job_counts = self._table.consumer_job_counts
+        is_busy = any(item.session_id and key in job_counts for key, item in self._consumers.items())
         for consumer_id, consumer in list(self._consumers.items()):
             consumer.delivered_rows = {
                 key: row for key, row in consumer.delivered_rows.items() if key in self._table.jobs
@@ -179,12 +186,14 @@ class Streams:
                 self._suspend_unread_jobs(consumer_id)
             if not consumer.has_lapsed and now > consumer.polled_at + CONSUMER_LEASE_S:
                 self._restart_jobs(consumer_id, None)
-            if consumer.has_lapsed and not (
-                consumer.stored_sizes or consumer_id in self._table.consumer_job_counts
-            ):
+            is_awaited = is_busy and now < consumer.polled_at + RETURN_TIMEOUT_S
+            if consumer.has_lapsed and not (consumer.may_store or is_awaited):
+                consumer.may_store = True
+                self._table.may_start.set()
+            if consumer.has_lapsed and not (consumer.stored_sizes or consumer_id in job_counts):
                 del self._consumers[consumer_id]
-        is_any_present = any(not consumer.has_lapsed for consumer in self._consumers.values())
-        return _LEASE_CHECK_INTERVAL_S if is_any_present else CONSUMER_LEASE_S
+        is_any_awaited = any(not consumer.may_store for consumer in self._consumers.values())
+        return _LEASE_CHECK_INTERVAL_S if is_any_awaited else CONSUMER_LEASE_S
 
     def _get_consumer(self, consumer_id: str) -> _Consumer:
         if consumer_id not in self._consumers:
@@ -234,6 +243,7 @@ class Streams:
     def _restart_jobs(self, consumer_id: str, session_id: str | None) -> None:
         consumer = self._consumers[consumer_id]
         consumer.session_id, consumer.has_lapsed, consumer.delivered_rows = session_id, session_id is None, {}
+        consumer.may_store = False
         for job in list(self._table.started.values()):
             if job.run and job.run.consumer_id == consumer_id:
                 self._table.requeue_job(job)
