@@ -1,10 +1,13 @@
 """A slow shard gets work in proportion to what it completes, in simulated time."""
 
 import pytest
+from msgspec.structs import replace
 
+from privmm.coding.parameters import Layout
 from privmm.scheduling import events
 from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.worker import SimulatedProfile
+from tests.scheduling.harness import Harness, build_spec
 
 JOB = SimulatedJob("a", "b", (120_000, 64, 256))
 
@@ -47,3 +50,24 @@ def test_slow_shard_keeps_its_part_while_the_started_jobs_need_its_disk():
 
 def test_equal_shards_stay_near_full_speed_where_the_workers_are_the_limit():
     assert run_job(create_cluster([1, 1, 1], 2e8))[1] > 0.75
+
+
+def test_a_shard_with_large_cells_gets_its_part_as_soon_as_it_has_recovered():
+    harness, spec = Harness(shard_count=4, shard_memory_bytes=1 << 30), build_spec("j", 200, inner=1)
+    a, b = spec.layout.a, spec.layout.b
+    layout = Layout(replace(a, bounds=tuple(range(0, 200_001, 1000))), replace(b, bounds=(0, 4000)))
+    harness.send_event(events.StartJob(replace(spec, layout=layout)))
+    harness.advance()
+    window, shards = harness.scheduler.window, harness.scheduler.fleet.live_shards
+
+    def finish_cells(working_shards):
+        for cell in [cell for cell in window.cells.values() if cell.block.shard in working_shards]:
+            harness.send_event(events.PiecesChecked(cell.task.cell_id, harness.keys[:7], [], False))
+            harness.send_event(events.CellClosed(cell.task.cell_id))
+            harness.send_event(events.ReleaseBlock(cell.block.id))
+        harness.advance(1.0)
+
+    for _ in range(8):
+        finish_cells(shards[1:])
+    finish_cells(shards)
+    assert shards[0].cell_count == shards[1].cell_count > 1

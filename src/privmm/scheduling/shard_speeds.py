@@ -16,22 +16,28 @@ _HEADROOM = 1.25
 """A shard gets this much more than it has completed, so that its speed rises until it is the limit."""
 _MIN_SPEED = 0.05
 _IDLE_TIMEOUT_S = 10.0
+_MAX_CELL_BYTES = 32 << 20
+"""A shard holds few larger cells, and their time is mostly a wait for shares, workers and consumers. A slow
+shard gets fewer of them anyway, since it takes one only when another ends."""
 
 
 class ShardSpeeds:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
-        self._updated_at = 0.0
+        self._updated_at = self._recorded_at = 0.0
         self._start_sample()
 
     def record_cell(self, shard: FleetShard, size_bytes: int) -> None:
-        self._completed_bytes[shard] += size_bytes
-        self._cell_count += 1
+        if size_bytes <= _MAX_CELL_BYTES:
+            self._completed_bytes[shard] += size_bytes
+            self._cell_count += 1
+            self._recorded_at = self._updated_at
 
     def update_speeds(self, now: float) -> None:
         """Call before cells open. It sets `FleetShard.speed` once the sample is large enough."""
         shards, elapsed_s, self._updated_at = self._fleet.live_shards, now - self._updated_at, now
-        if elapsed_s > _IDLE_TIMEOUT_S:  # A shard may have been repaired.
+        if now > self._recorded_at + _IDLE_TIMEOUT_S:  # A shard may have been repaired.
+            self._recorded_at = now
             for shard in shards:
                 shard.speed = 1.0
             return self._start_sample()

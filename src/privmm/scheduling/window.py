@@ -167,7 +167,8 @@ class Window:
         cell.block.cells.remove(cell)
         cell.block.shard.reserved_bytes -= cell.size_bytes
         cell.block.shard.cell_count -= 1
-        self.speeds.record_cell(cell.block.shard, cell.size_bytes * is_complete)
+        if is_complete:
+            self.speeds.record_cell(cell.block.shard, cell.size_bytes)
         self.may_open = True
 
     def close_block(self, block: Block, is_lost: bool) -> None:
