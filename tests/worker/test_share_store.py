@@ -1,6 +1,7 @@
 """Shares in a worker's memory and on its disk."""
 
 import numpy as np
+import psutil
 import pytest
 
 from privmm.field.gemm import PackedMatrix, multiply, pack_right
@@ -138,3 +139,15 @@ async def test_shares_are_deleted_by_set(tmp_path):
     store.cache.forget_sets({"old"})
     await wait_until_async(lambda: [path.stem for path in tmp_path.iterdir()] == ["older-0"])
     assert store.cache.list_shares() == ["older-0"]
+
+
+async def test_memory_of_a_freed_share_returns_to_the_kernel(tmp_path):
+    """The heap would keep it: the first buffer raises glibc's threshold, and the last one prevents a trim."""
+    store, spec = Store(tmp_path), ShareSpec("set-0", "a", (1, 1, 1), 4, 139, 20_000, 32)
+    np.ones(spec.resident_bytes + 4096, np.uint8)
+    buffers = [store.allocate_buffer(spec) for _ in range(9)]
+    for index in range(9):
+        buffers[index].fill(1)
+    resident_bytes = psutil.Process().memory_info().rss
+    del buffers[:8]
+    assert psutil.Process().memory_info().rss < resident_bytes - 7 * spec.resident_bytes

@@ -1,13 +1,15 @@
 """The contents of a worker's shares, in the form that the kernel reads. A ShareCache decides which stay."""
 
 import asyncio
+import contextlib
+import mmap
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from privmm.field.gemm import PackedMatrix
-from privmm.field.primes import Residues
+from privmm.field.primes import Bytes, Residues
 from privmm.field.tasks import unpack_tile
 from privmm.protocol.commands import Message
 from privmm.protocol.connection import PeerError
@@ -15,6 +17,7 @@ from privmm.protocol.specs import ShareSpec
 from privmm.worker.share_cache import CachedShare, ShareCache
 from privmm.worker.share_files import ShareFiles, delete_share_files, get_unpacked_size
 
+_MIN_MAPPED_BYTES = 8 << 20
 _READER_COUNT = 2
 """A small share then does not wait for a large one, and an idle core helps to unpack."""
 
@@ -56,7 +59,8 @@ class ShareStore:
 
     def allocate_buffer(self, spec: ShareSpec) -> Residues | PackedMatrix:
         if spec.side == "a":
-            return np.empty((spec.prime_count, spec.width, spec.inner), np.int16)
+            values = _allocate_bytes(spec.resident_bytes).view(np.int16)
+            return values.reshape(spec.prime_count, spec.width, spec.inner)
         return PackedMatrix.allocate((spec.prime_count, spec.inner, spec.width))
 
     def write_share(self, share: CachedShare) -> None:
@@ -74,6 +78,16 @@ class ShareStore:
 
     def delete_file(self, sharing_id: str) -> None:
         self._writer.submit(self._files.delete_share, sharing_id)
+
+
+def _allocate_bytes(size_bytes: int) -> Bytes:
+    """A large buffer is a mapping of its own, since the heap would keep its pages after an eviction."""
+    if size_bytes < _MIN_MAPPED_BYTES:
+        return np.empty(size_bytes, np.uint8)
+    mapping = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # The kernel may lack transparent huge pages.
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    return np.frombuffer(mapping, np.uint8)
 
 
 def _get_values(share: CachedShare) -> Residues:
