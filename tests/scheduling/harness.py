@@ -47,7 +47,7 @@ class Harness:
             self.add_worker(key, held)
         self.advance()
 
-    def send_to_workers(self, worker_keys, command):
+    def send_to_workers(self, worker_keys, command, is_urgent=True):
         self.commands += [(key, command) for key in worker_keys]
 
     def send_to_shard(self, shard, command):

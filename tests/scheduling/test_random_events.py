@@ -44,7 +44,7 @@ class Model:
 
     # The scheduler's Outbox.
 
-    def send_to_workers(self, worker_keys, command):
+    def send_to_workers(self, worker_keys, command, is_urgent=True):
         for key in worker_keys:
             if isinstance(command, commands.Task):
                 earlier = self.tasks[key].get(command.cell_id)

@@ -27,8 +27,6 @@ class Task(Message, frozen=True):
 
 class Cancel(Message, frozen=True):
     cell_id: int
-    is_urgent: bool = True
-    """False if it only frees a delivered piece. It then shares the packet of the worker's next command."""
 
 
 class Preload(Message, frozen=True):
@@ -99,7 +97,10 @@ ShardCommand = OpenCell | CloseBlock | SendSegment | PlaceSegments | CancelSegme
 class Outbox(Protocol):
     """No method may call the scheduler before it returns."""
 
-    def send_to_workers(self, worker_keys: Sequence[str], command: WorkerCommand) -> None: ...
+    def send_to_workers(
+        self, worker_keys: Sequence[str], command: WorkerCommand, is_urgent: bool = True
+    ) -> None:
+        """A command that is not urgent shares the packet of the worker's next one, or leaves after a delay."""
 
     def send_to_shard(self, shard: str, command: ShardCommand) -> None: ...
 

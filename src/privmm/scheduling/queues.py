@@ -122,11 +122,19 @@ class TaskQueues:
 
     def start_delivery(self, cell: Cell, now: float) -> None:
         """The cell's shard now takes pieces. Tasks that were assigned early are timed from now on."""
+        keys: dict[bool, list[str]] = {False: [], True: []}
         for worker, assignment in cell.assignments.items():
-            assignment.assigned_at = now
-            self._queues[worker].early_cells.discard(cell)
+            queue, assignment.assigned_at = self._queues[worker], now
+            queue.early_cells.discard(cell)
             self._update_sets(worker)
-        self._outbox.send_to_workers([worker.key for worker in cell.assignments], cell.task)
+            # A worker with a deep queue soon gets more tasks, and a collected cell of such tasks lasts seconds.
+            is_urgent = len(queue.cells) < tuning.DISK_READ_TASK_COUNT or not (
+                cell.task.is_collected and cell.task.b.resident_bytes >= tuning.MIN_PRELOAD_BYTES
+            )
+            assignment.expected_s += 0 if is_urgent else tuning.MAX_COMMAND_DELAY_S
+            keys[is_urgent].append(worker.key)
+        for is_urgent, worker_keys in keys.items():
+            self._outbox.send_to_workers(worker_keys, cell.task, is_urgent)
 
     def revoke_early_tasks(self, worker: FleetWorker) -> None:
         queue = self._queues[worker]

@@ -26,6 +26,8 @@ SHARD_BYTES_PER_SECOND = 5e8
 """The rate at which one shard's core sends shares or receives pieces. Its link may be slower."""
 MESSAGE_LATENCY_S = 0.02
 """From a command to a worker until the report of its piece, without the task itself."""
+MAX_COMMAND_DELAY_S = 0.5
+"""A command that is not urgent waits this long for another."""
 PACE_INTERVAL_S = 0.25
 """Reports are gathered for this long before the quantiles are computed again."""
 SHARD_JOIN_FRACTION = 0.9

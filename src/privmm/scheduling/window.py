@@ -162,8 +162,9 @@ class Window:
         del self.cells[cell.task.cell_id]
         self._roles.release_collectors(cell)
         if cell.retained_points:
-            cancel = Cancel(cell.task.cell_id, is_urgent=False)
-            self._outbox.send_to_workers(list(cell.retained_points), cancel)
+            self._outbox.send_to_workers(
+                list(cell.retained_points), Cancel(cell.task.cell_id), is_urgent=False
+            )
         cell.block.cells.remove(cell)
         cell.block.shard.reserved_bytes -= cell.size_bytes
         cell.block.shard.cell_count -= 1

@@ -128,8 +128,10 @@ class Term:
 
     # The Scheduler's Outbox.
 
-    def send_to_workers(self, worker_keys: Sequence[str], command: WorkerCommand) -> None:
-        self._workers.send_message(worker_keys, command)
+    def send_to_workers(
+        self, worker_keys: Sequence[str], command: WorkerCommand, is_urgent: bool = True
+    ) -> None:
+        self._workers.send_message(worker_keys, command, is_urgent)
 
     def send_to_shard(self, shard: str, command: ShardCommand) -> None:
         self._shards.send_message(shard, command)

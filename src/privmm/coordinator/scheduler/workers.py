@@ -10,7 +10,7 @@ from privmm.coordinator.messages import ReplicaReturned, SetsReported
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.protocol import messages
-from privmm.protocol.commands import Cancel, Message
+from privmm.protocol.commands import Message
 from privmm.protocol.connection import encode_frame, is_local_connection
 from privmm.scheduling import events
 from privmm.scheduling.scheduler import Scheduler
@@ -55,9 +55,8 @@ class WorkerLinks:
             merged_keys = [key for key in keys if key not in self._merge_request_ids]
             self.send_message(merged_keys, self._access_replica)
 
-    def send_message(self, keys: Sequence[str], message: Message) -> None:
+    def send_message(self, keys: Sequence[str], message: Message, is_urgent: bool = True) -> None:
         frame = encode_frame(message) if keys else b""
-        is_urgent = not isinstance(message, Cancel) or message.is_urgent
         for session in filter(None, map(self.table.active.get, keys)):
             session.send_frame(frame, is_urgent)
 

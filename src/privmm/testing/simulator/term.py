@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -9,6 +10,7 @@ from privmm.protocol.commands import ShardCommand, Task, WorkerCommand
 from privmm.protocol.specs import Run
 from privmm.scheduling.events import Event
 from privmm.scheduling.scheduler import Scheduler
+from privmm.scheduling.tuning import MAX_COMMAND_DELAY_S
 
 if TYPE_CHECKING:
     from privmm.testing.simulator.cluster import SimulatedCluster
@@ -23,6 +25,7 @@ class SimulatedTerm:
         self.scheduler = Scheduler(self, epoch << 32)
         self.is_closed = False
         self._timer_at = math.inf
+        self._unsent_commands = defaultdict[str, list[WorkerCommand]](list)
 
     def send_event(self, event: Event) -> None:
         self._clock.send_message(self.handle_event, event)
@@ -44,16 +47,26 @@ class SimulatedTerm:
 
     # The Scheduler's Outbox.
 
-    def send_to_workers(self, worker_keys: Sequence[str], command: WorkerCommand) -> None:
+    def send_to_workers(
+        self, worker_keys: Sequence[str], command: WorkerCommand, is_urgent: bool = True
+    ) -> None:
         self._cluster.task_count += len(worker_keys) * isinstance(command, Task)
         for key in worker_keys:
-            self._clock.send_message(self._cluster.workers[key].receive_command, command)
+            if not (is_urgent or self._unsent_commands[key]):
+                self._clock.call_at(self._clock.now + MAX_COMMAND_DELAY_S, self._flush_commands, key)
+            self._unsent_commands[key].append(command)
+            if is_urgent:
+                self._flush_commands(key)
 
     def send_to_shard(self, shard: str, command: ShardCommand) -> None:
         self._clock.send_message(self._cluster.shards[shard].receive_command, command)
 
     def report_stall(self, run: Run, responsive_count: int) -> None:
         self.send_call(self._cluster.replan_job, run, responsive_count)
+
+    def _flush_commands(self, key: str) -> None:
+        for command in () if self.is_closed else self._unsent_commands.pop(key, ()):
+            self._clock.send_message(self._cluster.workers[key].receive_command, command)
 
     def _schedule_advance(self) -> None:
         if (time_s := max(self.scheduler.advance_at, self._clock.now)) < self._timer_at:
