@@ -331,9 +331,10 @@ class EventHandlers:
     def _finish_task(self, cell: Cell, worker: FleetWorker, now: float) -> float:
         """Record a verified piece, and return its latency."""
         latency_s, sharing_points = tuning.MESSAGE_LATENCY_S, self._fleet.sharing_points
+        needs_shares = False
         if worker in cell.assignments:
             assignment = self._queues.end_task(cell, worker)
-            latency_s = now - assignment.assigned_at
+            latency_s, needs_shares = now - assignment.assigned_at, assignment.needs_shares
             if cell.job.is_express:
                 self._queues.record_round_trip(latency_s - assignment.service_s)
             may_recover = worker in self._fleet.overdue and not cell.job.is_express
@@ -353,8 +354,9 @@ class EventHandlers:
             self._prefetcher.reset_lookahead(is_forced=False)
         worker.history.record_verified_piece()
         downlink = self._shares.downlinks[worker]
-        for share in cell.a, cell.b:
-            if share in downlink.fetches:  # The piece has overtaken the worker's report of the share.
+        for share in (cell.a, cell.b) if needs_shares else ():
+            # The piece has overtaken the worker's report of the share, unless it predates the share's eviction.
+            if share in downlink.fetches and worker not in share.holders.dropped:
                 self._shares.finish_fetch(worker, share)
         return latency_s
 
