@@ -100,7 +100,7 @@ class Outbox(Protocol):
     def send_to_workers(
         self, worker_keys: Sequence[str], command: WorkerCommand, is_urgent: bool = True
     ) -> None:
-        """A command that is not urgent shares the packet of the worker's next one, or leaves after a delay."""
+        """A command that is not urgent shares the next one's packet, or leaves after a delay."""
 
     def send_to_shard(self, shard: str, command: ShardCommand) -> None: ...
 

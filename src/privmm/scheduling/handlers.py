@@ -355,7 +355,7 @@ class EventHandlers:
         worker.history.record_verified_piece()
         downlink = self._shares.downlinks[worker]
         for share in (cell.a, cell.b) if needs_shares else ():
-            # The piece has overtaken the worker's report of the share, unless it predates the share's eviction.
+            # The piece has overtaken the worker's report of the share, unless it predates an eviction.
             if share in downlink.fetches and worker not in share.holders.dropped:
                 self._shares.finish_fetch(worker, share)
         return latency_s

@@ -127,7 +127,7 @@ class TaskQueues:
             queue, assignment.assigned_at = self._queues[worker], now
             queue.early_cells.discard(cell)
             self._update_sets(worker)
-            # A worker with a deep queue soon gets more tasks, and a collected cell of such tasks lasts seconds.
+            # A worker with a deep queue soon gets more tasks, and such a collected cell lasts seconds.
             is_urgent = len(queue.cells) < tuning.DISK_READ_TASK_COUNT or not (
                 cell.task.is_collected and cell.task.b.resident_bytes >= tuning.MIN_PRELOAD_BYTES
             )

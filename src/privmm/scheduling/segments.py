@@ -58,7 +58,9 @@ class SegmentDispatcher:
         """
         segment_count = len(self.place_share(share))
         size_bytes = share.spec.packed_bytes * len(self._fleet.usable)
-        is_long = segment_count > 1 and size_bytes > segment_count * self._get_backlog_bytes()
+        is_long = (
+            segment_count > 1 or share.paths.is_dealt
+        ) and size_bytes > segment_count * self._get_backlog_bytes()
         is_behind = is_first and any(other.size_class == share.size_class for other in self.waiting)
         if is_first and (is_long or is_behind) and not self._is_projected(share):
             self.waiting[share] = 0
