@@ -11,7 +11,14 @@ import math
 import re
 from concurrent.futures import ProcessPoolExecutor
 
-from benchmarks.hostile_fleet.night import FLEETS, MEASURED_RUN, THIN_UPLINK, Night, describe_night
+from benchmarks.hostile_fleet.night import (
+    FLEETS,
+    MEASURED_RUN,
+    SHARED_CORES,
+    THIN_UPLINK,
+    Night,
+    describe_night,
+)
 from benchmarks.hostile_fleet.scenarios import (
     CASES,
     HEADROOMS,
@@ -116,6 +123,7 @@ def parse_options():
     add = night.add_argument
     for flag, preset, name in (
         ("--measured", MEASURED_RUN, "the real 706 s run"),
+        ("--shared-cores", SHARED_CORES, "the night on six trusted machines of four cores"),
         ("--thin-uplink", THIN_UPLINK, "benchmarks/thin_uplink.py"),
     ):
         add(
@@ -134,6 +142,8 @@ def parse_options():
     add("--link-factor", type=float, help="multiplies the coordinators' rates")
     add("--workers", dest="worker_count", type=int, help="T is a tenth of this")
     add("--loss-at-s", type=float, help="when a further tenth of the fleet vanishes")
+    add("--failover-at-s", type=float, help="when the leader's machine loses power for a minute")
+    add("--disk-bytes", type=int, help="of each worker, counted as int16 shares")
     add("--worker-cpu-s-per-gb", type=float, help="for the bytes that a worker sends or receives")
     add("--threads", dest="thread_count", type=int, help="of each worker")
     add("--collusion-threshold", type=int)

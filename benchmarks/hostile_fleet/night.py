@@ -69,6 +69,7 @@ class Night(NamedTuple):
     """Larger tiles make a simulation faster, and its send windows coarser."""
     simulated_job_count: int | None = None
     """The run stops after this many jobs. The others are taken to end at the rate of its last third."""
+    memory_bytes: int = WORKER.memory_bytes
     disk_bytes: int = WORKER.disk_bytes
     core_count: float = math.inf
     """Of each coordinator's machine."""
@@ -96,6 +97,7 @@ class Night(NamedTuple):
             macs_per_second=self.thread_count * WORKER.macs_per_second / slowdown,
             thread_count=self.thread_count,
             behavior=behavior,
+            memory_bytes=self.memory_bytes,
             disk_bytes=self.disk_bytes,
             cpu_s_per_byte=slowdown * self.worker_cpu_s_per_gb / 1e9,
         )
@@ -109,11 +111,12 @@ MEASURED_S = 706
 SHARED_CORES = Night(
     client_count=6,
     has_local_clients=True,
-    link_factor=0.88,
+    link_factor=1.1,
     worker_cpu_s_per_gb=5.0,
     thread_count=2,
     shard_memory_bytes=2816 << 20,
-    disk_bytes=11 * 10**9,
+    memory_bytes=3200 << 20,
+    disk_bytes=16 * 10**9,
     core_count=4,
     shard_slowdown=1.5,
 )

@@ -5,6 +5,7 @@ A new plan sends every share again, so a fleet that is only overloaded must neve
 
 import math
 import statistics
+from dataclasses import dataclass
 
 from privmm.protocol.commands import Outbox
 from privmm.protocol.specs import count_task_macs
@@ -18,19 +19,16 @@ from privmm.scheduling.window import Window
 from privmm.scheduling.worker_set import NO_WORKERS, WorkerSet
 
 
+@dataclass
 class PlanReviewer:
-    def __init__(
-        self,
-        fleet: Fleet,
-        shares: ShareTracker,
-        queues: TaskQueues,
-        window: Window,
-        policies: Policies,
-        outbox: Outbox,
-    ) -> None:
-        self._fleet, self._shares, self._window = fleet, shares, window
-        self._queues, self._policies, self._outbox = queues, policies, outbox
-        self._review_at, self._reviewed_worker_count = 0.0, 0
+    _fleet: Fleet
+    _shares: ShareTracker
+    _queues: TaskQueues
+    _window: Window
+    _policies: Policies
+    _outbox: Outbox
+    _review_at: float = 0.0
+    _reviewed_worker_count: int = 0
 
     def check_cell(self, cell: Cell, now: float) -> None:
         """Report a cell that needs more workers than fit its shares, may hold them, or answer."""

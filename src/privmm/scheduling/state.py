@@ -80,13 +80,9 @@ class Job:
     last_opened_index: int = -1
     is_preloaded: bool = False
     """Whether the workers were told to read its first share of B from their disks."""
-    is_reported: bool = False
-    """Whether the main process knows of its first task or block."""
     avoided_coordinator: str | None = None
     """Where its last block was lost. Its consumer may be unable to reach that coordinator."""
     progressed_at: float = 0.0
-    range_error: str | None = None
-    """Once a block has one, the others are computed and discarded, and the job then fails with it."""
 
     @property
     def is_express(self) -> bool:

@@ -9,7 +9,6 @@ from privmm.coding.verification import StripeVerifier
 from privmm.coordinator.sessions import WorkerSession
 from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
 from privmm.coordinator.shard.collection import AuthorRecord, CollectedCell
-from privmm.coordinator.shard.peer_roles import ShardRole
 from privmm.coordinator.shard.piece_receiver_state import PieceReceiverState
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.field.primes import get_packed_size
@@ -19,7 +18,7 @@ from privmm.protocol import collecting_messages as messages
 from privmm.protocol.commands import Message, OpenCell, Task
 from privmm.protocol.peer_messages import Peer
 from privmm.protocol.specs import Run, ShareSpec, count_task_macs, get_piece_size
-from privmm.testing.simulator.peers import SimulatedNetwork, create_payload
+from privmm.testing.simulator.peers import SimulatedNetwork, SimulatedRole, create_payload
 from privmm.worker.peers.author import Author, HashedParts
 from privmm.worker.peers.collector import Collector, PartStore
 
@@ -83,11 +82,11 @@ def add_collecting_roles(network: SimulatedNetwork, worker: "SimulatedWorker") -
     network.add_role(_Collector(network, memory_bytes, lambda command: _PartStore(command, worker)))
 
 
-class SimulatedPieceReceiver(ShardRole):
+class SimulatedPieceReceiver(SimulatedRole):
     message_types = messages.CollectingReport.__args__
 
     def __init__(self, cluster: "SimulatedCluster", shard: "SimulatedShard") -> None:
-        self._cluster, self._clock, self._shard = cluster, cluster.clock, shard
+        super().__init__(cluster, shard)
         self.state = PieceReceiverState(self, shard.sessions, shard.directory)
         self._block_ids: dict[int, int] = {}
         """By cell ID."""
@@ -150,18 +149,6 @@ class SimulatedPieceReceiver(ShardRole):
         self._clock.call_at(decoded_at, cluster.term.send_call, cluster.finish_cell, cell_id)
 
     # The PieceReceiverState's actions.
-
-    def get_time(self) -> float:
-        return self._clock.now
-
-    def get_wall_time(self) -> float:
-        return self._clock.now
-
-    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
-        self._shard.call_later(delay_s, callback)
-
-    def send_event(self, message: Message) -> None:
-        self._shard.send_event(message)
 
     def send_grant(self, worker_key: str, cell_id: int) -> bool:
         worker = self._cluster.workers[worker_key]

@@ -2,7 +2,6 @@
 
 import heapq
 from collections import deque
-from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
 import msgspec
@@ -11,7 +10,6 @@ from privmm.coding.geometry import get_set_id
 from privmm.coordinator.sessions import WorkerSession
 from privmm.coordinator.shard import transfer as steps
 from privmm.coordinator.shard.distributor_state import DistributorState
-from privmm.coordinator.shard.peer_roles import ShardRole
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.coordinator.shard.transfer import Step, Transfer
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
@@ -23,7 +21,8 @@ from privmm.protocol.commands import Message
 from privmm.protocol.dealing_messages import DealingDone, DealingFailed, DealingReport
 from privmm.protocol.messages import Tile
 from privmm.scheduling.events import ShardBacklogChanged
-from privmm.testing.simulator.clock import COMMIT_LATENCY_S, MESSAGE_LATENCY_S, TIMER_RESOLUTION_S
+from privmm.testing.simulator.clock import COMMIT_LATENCY_S, MESSAGE_LATENCY_S
+from privmm.testing.simulator.peers import SimulatedRole
 from privmm.testing.simulator.worker import SimulatedWorker
 
 if TYPE_CHECKING:
@@ -119,11 +118,11 @@ class SimulatedSession:
                 role.resume_session(cast(WorkerSession, self))
 
 
-class SimulatedDistributor(ShardRole):
+class SimulatedDistributor(SimulatedRole):
     message_types = (DealingDone, DealingFailed)
 
     def __init__(self, cluster: "SimulatedCluster", shard: "SimulatedShard", memory_bytes: int) -> None:
-        self._cluster, self._clock, self._shard = cluster, cluster.clock, shard
+        super().__init__(cluster, shard)
         self.state = DistributorState(
             self, shard.sessions, shard.directory, memory_bytes, cluster.totals, self._clock.random
         )
@@ -138,18 +137,6 @@ class SimulatedDistributor(ShardRole):
         self.state.dealing_state.receive_report(session, cast(DealingReport, message))
 
     # The DistributorState's actions.
-
-    def get_time(self) -> float:
-        return self._clock.now
-
-    def get_wall_time(self) -> float:
-        return self._clock.now
-
-    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
-        self._clock.call_at(self._clock.now + delay_s + TIMER_RESOLUTION_S, callback)
-
-    def send_event(self, message: Message) -> None:
-        self._shard.send_event(message)
 
     def start_step(self, transfer: Transfer, step: Step) -> None:
         now, segment = self._clock.now, transfer.command.segment

@@ -4,8 +4,10 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, NamedTuple, cast
 
+from privmm.coordinator.shard.peer_roles import ShardRole
 from privmm.protocol.commands import Message
 from privmm.protocol.peer_messages import Peer
+from privmm.scheduling.events import Event
 from privmm.testing.peers import falsify_report
 from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, TIMER_RESOLUTION_S, Resource
 from privmm.worker.peers.roles import ResultT
@@ -13,6 +15,7 @@ from privmm.worker.peers.router import RoleRouter
 
 if TYPE_CHECKING:
     from privmm.testing.simulator.cluster import SimulatedCluster
+    from privmm.testing.simulator.shard import SimulatedShard
     from privmm.testing.simulator.worker import SimulatedWorker
 
 
@@ -43,6 +46,25 @@ class _Timer:
     def fire(self) -> None:
         if self._callback:
             self._callback()
+
+
+class SimulatedRole(ShardRole):
+    """The clock and the scheduler connection of a shard's state machine."""
+
+    def __init__(self, cluster: "SimulatedCluster", shard: "SimulatedShard") -> None:
+        self._cluster, self._clock, self._shard = cluster, cluster.clock, shard
+
+    def get_time(self) -> float:
+        return self._clock.now
+
+    get_wall_time = get_time
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        self._clock.call_at(self._clock.now + delay_s + TIMER_RESOLUTION_S, callback)
+
+    def send_event(self, message: Message) -> None:
+        if self._shard.is_running:
+            self._cluster.term.send_event(cast(Event, message))
 
 
 class SimulatedNetwork(RoleRouter):

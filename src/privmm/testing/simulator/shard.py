@@ -1,7 +1,6 @@
 """A simulated shard: the production PieceReceiverState and DistributorState, on one modelled processor."""
 
 from collections import deque
-from collections.abc import Callable
 from typing import TYPE_CHECKING, cast
 
 from privmm.coding.verification import get_projection_size
@@ -20,8 +19,6 @@ from privmm.protocol.commands import (
 from privmm.protocol.messages import Offer
 from privmm.protocol.peer_messages import LeaseRequest, PeerEndpoint
 from privmm.protocol.specs import SegmentSpec
-from privmm.scheduling.events import Event
-from privmm.testing.simulator.clock import TIMER_RESOLUTION_S
 from privmm.testing.simulator.collecting import SimulatedPieceReceiver
 from privmm.testing.simulator.distributor import SimulatedDistributor, SimulatedSession
 from privmm.testing.simulator.links import Link, ShardProcessor
@@ -85,7 +82,7 @@ class SimulatedShard:
             session.is_active = False
             self.distributor.state.remove_session(session)
             self.directory.remove_session(session)
-            self.call_later(_DIRECTORY_DELAY_S, self.directory.send_updates)
+            self._clock.call_at(self._clock.now + _DIRECTORY_DELAY_S, self.directory.send_updates)
             for role in self.roles:
                 role.remove_session(cast(WorkerSession, session))
 
@@ -126,13 +123,3 @@ class SimulatedShard:
             self._cluster.copy_bytes(
                 "projections", size_bytes, self._clock.random.choice(self._cluster.links), self.link
             )
-
-    def get_time(self) -> float:
-        return self._clock.now
-
-    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
-        self._clock.call_at(self._clock.now + delay_s + TIMER_RESOLUTION_S, callback)
-
-    def send_event(self, message: Message) -> None:
-        if self.is_running:
-            self._cluster.term.send_event(cast(Event, message))
