@@ -19,7 +19,7 @@ import numpy as np
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from privmm.field import gemm, packing
-from privmm.field.primes import PRIMES, get_packed_size
+from privmm.field.primes import PRIMES
 from tests.field.standalone_kernels import set_rows
 
 PRIME_COUNT, TILE_INNER = 4, 32
@@ -41,8 +41,8 @@ def unpack_in_steps(payload, share, start, tile_inner):
         share[:, :, start : start + tile_inner] = tile
 
 
-def multiply_in_steps(lefts, right, outs, thread_count):
-    outs[:] = [packing.pack_residues(gemm.multiply(left, right).reshape(PRIME_COUNT, -1)) for left in lefts]
+def multiply_in_steps(left, right, thread_count):
+    return packing.pack_residues(gemm.multiply(left, right).reshape(PRIME_COUNT, -1))
 
 
 def measure_call(function, duration_s):
@@ -88,10 +88,9 @@ def measure_task(cores, shape, is_unfused):
     right.data[:] = 0  # For the rows after the last whole tile.
     left_s = measure_call(lambda: unpack_share(payloads[0], left, left_tile_inner), 0.2)
     right_s = measure_call(lambda: unpack_share(payloads[1], right, TILE_INNER), 0.3)
-    outs = [np.ones(PRIME_COUNT * get_packed_size(row_count * column_count), np.uint8)]
-    task_s = measure_call(lambda: multiply([left], right, outs, len(cores)), 4)
+    task_s = measure_call(lambda: multiply(left, right, len(cores)), 4)
     piece = np.empty((PRIME_COUNT, row_count * column_count), np.int16)
-    assert packing.unpack_residues(outs[0], piece)
+    assert packing.unpack_residues(multiply(left, right, len(cores)), piece)
     last_column = np.tile(columns[:, -1], inner_count // TILE_INNER).astype(np.int64)
     expected = np.vecdot(left[:, -1, : last_column.shape[1]], last_column)
     assert not ((expected - piece[:, -1]) % PRIMES[:PRIME_COUNT]).any()

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from privmm.field.gemm import PackedMatrix, multiply, pack_right
-from privmm.field.packed_gemm import multiply_stacked
+from privmm.field.packed_gemm import multiply_packed
 from privmm.field.primes import PRIMES
 from tests.field.oracle import copy_before_guard_page, draw_residues, multiply_reference
 
@@ -39,13 +39,12 @@ def test_every_height_of_the_last_tile_and_many_depths_of_the_last_block():
 
 @pytest.mark.parametrize("thread_count", [1, 2, 7])
 @pytest.mark.parametrize(
-    ("row_counts", "depth", "width"),
-    [((200, 0, 161), 1537, 577), ((360,), 528, 2048), ((97, 98), 1024, 2049), ((721,), 9000, 33)],
+    ("row_count", "depth", "width"), [(361, 1537, 577), (360, 528, 2048), (195, 1024, 2049), (721, 9000, 33)]
 )
-def test_stacked_product_on_any_number_of_threads(row_counts, depth, width, thread_count):
+def test_product_on_any_number_of_threads(row_count, depth, width, thread_count):
     rng = np.random.default_rng(2)
-    lefts = [copy_before_guard_page(draw_residues(rng, (2, count, depth))) for count in row_counts]
+    left = copy_before_guard_page(draw_residues(rng, (2, row_count, depth)))
     right = draw_residues(rng, (2, depth, width))
-    out = copy_before_guard_page(np.full((2, sum(row_counts), width), 9999, np.int16))
-    multiply_stacked(lefts, pack_before_guard_page(right), out, thread_count)
-    np.testing.assert_array_equal(out, multiply_reference(np.concatenate(lefts, axis=1), right))
+    out = copy_before_guard_page(np.full((2, row_count, width), 9999, np.int16))
+    multiply_packed(left, pack_before_guard_page(right), out, thread_count)
+    np.testing.assert_array_equal(out, multiply_reference(left, right))

@@ -13,23 +13,17 @@ def pack_matrix(matrix):
     return pack_residues(np.ascontiguousarray(matrix).reshape(len(matrix), -1))
 
 
-def assert_pieces_are_exact(lefts, right, packed_right, thread_count=1):
-    expected = [pack_matrix(multiply_reference(left, right)) for left in lefts]
-    outs = [copy_before_guard_page(np.full_like(piece, 255)) for piece in expected]
-    multiply_shares([copy_before_guard_page(left) for left in lefts], packed_right, outs, thread_count)
-    for out, piece in zip(outs, expected, strict=True):
-        np.testing.assert_array_equal(out, piece)
+def assert_piece_is_exact(left, right, packed_right, thread_count=1):
+    piece = multiply_shares(copy_before_guard_page(left), packed_right, thread_count)
+    np.testing.assert_array_equal(piece, pack_matrix(multiply_reference(left, right)))
 
 
 @pytest.mark.parametrize("thread_count", [1, 3])
-@pytest.mark.parametrize(
-    ("row_counts", "inner", "width"), [((1,), 1, 1), ((5, 1, 8), 515, 67), ((101, 54), 1100, 301)]
-)
-def test_pieces_equal_the_packed_products(row_counts, inner, width, thread_count):
+@pytest.mark.parametrize(("row_count", "inner", "width"), [(1, 1, 1), (14, 515, 67), (155, 1100, 301)])
+def test_piece_equals_the_packed_product(row_count, inner, width, thread_count):
     rng = np.random.default_rng(0)
     right = draw_residues(rng, (2, inner, width))
-    lefts = [draw_residues(rng, (2, row_count, inner)) for row_count in row_counts]
-    assert_pieces_are_exact(lefts, right, pack_right(right), thread_count)
+    assert_piece_is_exact(draw_residues(rng, (2, row_count, inner)), right, pack_right(right), thread_count)
 
 
 @pytest.mark.parametrize(
@@ -44,7 +38,7 @@ def test_tiles_in_any_order_give_both_kinds_of_share(inner, width, step):
         for share in (a_share, b_share):
             assert unpack_tile(copy_before_guard_page(pack_matrix(tile)), share, start, tile.shape[2])
     np.testing.assert_array_equal(a_share, values)
-    assert_pieces_are_exact([a_share], values.transpose(0, 2, 1), b_share)
+    assert_piece_is_exact(a_share, values.transpose(0, 2, 1), b_share)
 
 
 @pytest.mark.parametrize("share", [np.zeros((2, 131, 33), np.int16), PackedMatrix.allocate((2, 33, 131))])
@@ -71,6 +65,6 @@ def test_tile_outside_the_share_is_a_caller_error():
 def test_concurrent_multithreaded_tasks_are_exact():
     rng = np.random.default_rng(2)
     right = draw_residues(rng, (2, 2100, 520))
-    packed_right, tasks = pack_right(right), [[draw_residues(rng, (2, 30 + 9 * n, 2100))] for n in range(24)]
+    packed_right, tasks = pack_right(right), [draw_residues(rng, (2, 30 + 9 * n, 2100)) for n in range(24)]
     with ThreadPoolExecutor(3) as executor:
-        list(executor.map(lambda lefts: assert_pieces_are_exact(lefts, right, packed_right, 4), tasks))
+        list(executor.map(lambda left: assert_piece_is_exact(left, right, packed_right, 4), tasks))

@@ -16,7 +16,7 @@ from privmm.field.jit import (
     get_scratch_address,
 )
 from privmm.field.microkernel import LEFT_STRIDE, TILE_ROW_COUNT, multiply_panel
-from privmm.field.packed_gemm import multiply_stacked
+from privmm.field.packed_gemm import multiply_packed
 from privmm.field.packing import BLOCK_LENGTH, pack_row
 from privmm.field.panels import (
     BLOCK_DEPTH,
@@ -195,7 +195,7 @@ def multiply(left: Residues, right: Residues | PackedMatrix, out: Residues | Non
     if out is None:
         out = np.empty(shape, np.int16)
     if isinstance(right, PackedMatrix):
-        multiply_stacked([left], right, out)
+        multiply_packed(left, right, out)
     else:
         _check_operands(left, right)
         check_output(out, np.int16, shape)

@@ -9,14 +9,14 @@ import functools
 import os
 import threading
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 from llvmlite import ir
 
 from privmm.field import strassen
-from privmm.field.copying import clear_bytes, copy_bytes, load_int64, prefetch_rows, store_int64
+from privmm.field.copying import clear_bytes, copy_bytes, prefetch_rows
 from privmm.field.jit import SCRATCH_SIZE, Kernel, define_subroutine, get_address, get_scratch_address
 from privmm.field.microkernel import LEFT_STRIDE, multiply_panel
 from privmm.field.panels import BLOCK_DEPTH, PANEL_WIDTH, PackedMatrix, get_panels_size
@@ -31,12 +31,11 @@ _ROW_ALIGNMENT = 8
 _PREFETCH_ROW_COUNT = 4
 # Below this many multiply-adds for each thread, waking it takes longer than it saves.
 _MIN_THREAD_WORK = 1 << 24
-# The scratch memory holds a block of the left operand, its terms, Strassen's workspace, the addresses of the
-# block's rows, and the sum, which is stored by column tile.
+# The scratch memory holds a block of the left operand, its terms, Strassen's workspace, and the sum, which is
+# stored by column tile.
 _LEFT_TERMS_OFFSET = (_MAX_BLOCK_ROW_COUNT + TILE_ROW_COUNT) * LEFT_STRIDE
 _WORKSPACE_OFFSET = _LEFT_TERMS_OFFSET + -(-_MAX_BLOCK_ROW_COUNT // TILE_ROW_COUNT) * strassen.LEFT_TILE_SIZE
-_ADDRESSES_OFFSET = _WORKSPACE_OFFSET + strassen.WORKSPACE_SIZE
-_SUM_OFFSET = _ADDRESSES_OFFSET + 8 * _MAX_BLOCK_ROW_COUNT
+_SUM_OFFSET = _WORKSPACE_OFFSET + strassen.WORKSPACE_SIZE
 assert _SUM_OFFSET + 2 * _MAX_BLOCK_ROW_COUNT * _MAX_BLOCK_WIDTH <= SCRATCH_SIZE
 
 
@@ -50,20 +49,9 @@ def _align_row_count(row_count: int) -> int:
 
 
 @define_subroutine
-def _list_row_addresses(addresses: int, lefts: int, prime_index: int, first_row: int, row_count: int) -> None:
-    """Write the addresses of stacked rows. `lefts` has each one's address, two strides and row count."""
-    index = first_row
-    for row in range(row_count):
-        while index >= load_int64(lefts, 3):
-            index -= load_int64(lefts, 3)
-            lefts += 4 * 8
-        address = load_int64(lefts, 0) + prime_index * load_int64(lefts, 1) + index * load_int64(lefts, 2)
-        store_int64(addresses, row, address)
-        index += 1
-
-
-@define_subroutine
 def _add_block_product(
+    left: int,
+    left_stride: int,
     row_count: int,
     right: int,
     right_width: int,
@@ -76,15 +64,17 @@ def _add_block_product(
 ) -> None:
     """Add to the scratch sum a block's product over the inner range from `start` to `stop`."""
     total, left_terms = scratch + _SUM_OFFSET, scratch + _LEFT_TERMS_OFFSET
-    row_addresses, padded_row_count = scratch + _ADDRESSES_OFFSET, _align_row_count(row_count)
+    padded_row_count = _align_row_count(row_count)
     tile_size = padded_row_count * PRODUCT_STRIDE
     clear_bytes(scratch + row_count * LEFT_STRIDE, (padded_row_count - row_count) * LEFT_STRIDE)
     for inner in range(start, stop, BLOCK_DEPTH):
         depth = min(BLOCK_DEPTH, stop - inner)
         for row in range(row_count):
-            later_row = load_int64(row_addresses, min(row + _PREFETCH_ROW_COUNT, row_count - 1))
-            prefetch_rows(later_row + 2 * inner, 0, 1, 2 * depth)
-            copy_bytes(scratch + row * LEFT_STRIDE, load_int64(row_addresses, row) + 2 * inner, 2 * depth)
+            source = left + row * left_stride + 2 * inner
+            prefetch_rows(
+                source + min(_PREFETCH_ROW_COUNT, row_count - 1 - row) * left_stride, 0, 1, 2 * depth
+            )
+            copy_bytes(scratch + row * LEFT_STRIDE, source, 2 * depth)
         panels = right + get_panels_size(inner, right_width) + get_panels_size(depth, column)
         tile_count = strassen.count_column_tiles(row_count, depth, width)
         if tile_count:
@@ -148,7 +138,9 @@ def _multiply_blocks(
     out: int,
     out_prime_stride: int,
     out_row_stride: int,
-    lefts: int,
+    left: int,
+    left_prime_stride: int,
+    left_row_stride: int,
     right: int,
     row_count: int,
     depth: int,
@@ -169,15 +161,14 @@ def _multiply_blocks(
         index, position = divmod(block, row_block_count * column_block_count)
         row, column = position % row_block_count * block_rows, position // row_block_count * block_columns
         rows, columns = min(block_rows, row_count - row), min(block_columns, width - column)
-        total, prime, panels = (
-            scratch + _SUM_OFFSET,
-            PRIMES[index],
-            right + index * get_panels_size(depth, width),
-        )
+        total, prime = scratch + _SUM_OFFSET, PRIMES[index]
+        source = left + index * left_prime_stride + row * left_row_stride
+        panels = right + index * get_panels_size(depth, width)
         if not is_sum_kept:
             clear_bytes(total, -(-columns // TILE_WIDTH) * _align_row_count(rows) * PRODUCT_STRIDE)
-            _list_row_addresses(scratch + _ADDRESSES_OFFSET, lefts, index, row, rows)
-        _add_block_product(rows, panels, width, column, columns, prime, start, stop, scratch)
+        _add_block_product(
+            source, left_row_stride, rows, panels, width, column, columns, prime, start, stop, scratch
+        )
         if sum_mode != _KEEP_SUM:
             target = out + index * out_prime_stride + row * out_row_stride + 2 * column
             _store_sum(target, out_row_stride, rows, columns, prime, sum_mode, total)
@@ -237,32 +228,27 @@ def _choose_block_size(length: int, max_size: int, unit: int) -> int:
     return -(-length // (-(-length // max_size) * unit)) * unit
 
 
-def multiply_stacked(
-    lefts: Sequence[Residues], right: PackedMatrix, out: Residues, thread_count: int = 1
-) -> None:
-    """Write np.concatenate(lefts, axis=1) times `right` to `out`, which has a contiguous last axis."""
+def multiply_packed(left: Residues, right: PackedMatrix, out: Residues, thread_count: int = 1) -> None:
+    """Write `left` times `right` to `out`, which has a contiguous last axis."""
     prime_count, depth, width = right.shape
     check_prime_count(prime_count)
     if thread_count < 1:
         raise ValueError(f"thread_count must be at least 1, got {thread_count}")
-    for left in lefts:
-        check_array("left", left, np.int16, 3)
-        if left.shape[::2] != (prime_count, depth):
-            raise ValueError(
-                f"left {left.shape} and right {right.shape} differ in prime count or inner dimension"
-            )
-    check_output(out, np.int16, (prime_count, sum(left.shape[1] for left in lefts), width))
+    check_array("left", left, np.int16, 3)
+    if left.shape[::2] != (prime_count, depth):
+        raise ValueError(
+            f"left {left.shape} and right {right.shape} differ in prime count or inner dimension"
+        )
+    check_output(out, np.int16, (prime_count, left.shape[1], width))
     if not out.size:
         return
-    lefts = [make_rows_contiguous(left) for left in lefts]
-    table = np.array([(get_address(left), *left.strides[:2], left.shape[1]) for left in lefts], np.int64)
-    row_count = out.shape[1]
+    left, row_count = make_rows_contiguous(left), left.shape[1]
     block_rows = _choose_block_size(row_count, _MAX_BLOCK_ROW_COUNT, TILE_ROW_COUNT)
     block_columns = _choose_block_size(width, _MAX_BLOCK_WIDTH, TILE_WIDTH)
     block_count = prime_count * -(-row_count // block_rows) * -(-width // block_columns)
     multiply_blocks = functools.partial(
         _multiply_blocks.load_code(),
-        *(get_address(out), *out.strides[:2], get_address(table), get_address(right.data)),
+        *(get_address(out), *out.strides[:2], get_address(left), *left.strides[:2], get_address(right.data)),
         *(row_count, depth, width, block_rows, block_columns),
     )
     helper_count = min(thread_count, out.size * depth // _MIN_THREAD_WORK) - 1

@@ -1,13 +1,12 @@
 """A worker's arithmetic: packed tiles into shares, and shares into packed pieces."""
 
 import math
-from collections.abc import Sequence
 
 import numpy as np
 
 from privmm.field.copying import copy_bytes, prefetch_rows
 from privmm.field.jit import Kernel, get_address, get_scratch_address, get_workspace
-from privmm.field.packed_gemm import multiply_stacked
+from privmm.field.packed_gemm import multiply_packed
 from privmm.field.packing import BLOCK_LENGTH, pack_residues, unpack_range
 from privmm.field.panels import PANEL_WIDTH, PackedMatrix, get_panels_size, set_panel_rows
 from privmm.field.primes import PRIMES, Buffer, Bytes, Residues, get_packed_size
@@ -17,21 +16,12 @@ from privmm.field.validation import check_array, check_prime_count
 _MAX_RANGE_LENGTH = 1024
 
 
-def multiply_shares(
-    lefts: Sequence[Residues], right: PackedMatrix, outs: Sequence[Bytes], thread_count: int = 1
-) -> None:
-    """Write to outs[i] the bytes of pack_residues(multiply(lefts[i], right).reshape(primes, -1)).
-
-    Each left is a contiguous (primes, rows, inner) share of A, and its out is a flat buffer of exactly
-    primes * get_packed_size(rows * columns) bytes. The GIL is released, and `thread_count` cores are used.
-    """
-    prime_count, _, width = right.shape
-    shape = (prime_count, sum(left.shape[1] for left in lefts), width)
+def multiply_shares(left: Residues, right: PackedMatrix, thread_count: int = 1) -> Bytes:
+    """Return pack_residues(multiply(left, right).reshape(primes, -1)), on `thread_count` cores."""
+    shape = (len(left), left.shape[1], right.shape[2])
     product = get_workspace(2 * math.prod(shape)).view(np.int16).reshape(shape)
-    multiply_stacked(lefts, right, product, thread_count)
-    for left, out in zip(lefts, outs, strict=True):
-        piece, product = product[:, : left.shape[1]], product[:, left.shape[1] :]
-        pack_residues(piece.reshape(prime_count, -1), np.frombuffer(out, np.uint8))
+    multiply_packed(left, right, product, thread_count)
+    return pack_residues(product.reshape(len(left), -1))
 
 
 @Kernel

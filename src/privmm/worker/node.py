@@ -16,7 +16,7 @@ from privmm.config import WorkerConfig
 from privmm.errors import PrivmmError
 from privmm.field.compilation import compile_kernels
 from privmm.field.gemm import PackedMatrix, multiply, pack_right
-from privmm.field.primes import Bytes, Residues, get_packed_size
+from privmm.field.primes import Bytes, Residues
 from privmm.field.tasks import multiply_shares
 from privmm.planning.memory import get_role_memory_bytes
 from privmm.protocol import commands, messages
@@ -131,9 +131,7 @@ class Worker:
 
     def compute_piece(self, a: Residues, b: PackedMatrix, cancelled: threading.Event) -> Bytes:
         """Multiply two shares, off the event loop. The result is discarded once `cancelled` is set."""
-        piece = np.empty(len(a) * get_packed_size(a.shape[1] * b.shape[2]), np.uint8)
-        multiply_shares([a], b, [piece], self._budgets.thread_count)
-        return piece
+        return multiply_shares(a, b, self._budgets.thread_count)
 
     def send_piece(self, shard: str, task: commands.Task, piece: Bytes) -> None:
         self._traffic_cost.add_payload(piece.nbytes, is_sent=True)
