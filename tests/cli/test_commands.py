@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from privmm.cli.main import root_group
-from privmm.cli.options import ADDRESS, SIZE
+from privmm.cli.options import ADDRESS, SIZE, get_default_directory
 from privmm.config import Endpoint
 from tests.deploy.helpers import create_factors, get_worker_states
 from tests.waiting import wait_until
@@ -203,3 +203,11 @@ def test_inputs_of_multiply_expire(run_cli, client, expected, monkeypatch):
         patch.setattr(type(client), "delete", lambda *arguments: None)
         run_cli("multiply", "a.npy", "b.npy", "-o", "c.npy")
     wait_until(lambda: client.list_matrices() == client.list_jobs() == [])
+
+
+def test_default_directory_needs_no_home_directory(monkeypatch):
+    """A container may run with a user ID that has no entry in /etc/passwd, and without HOME."""
+    for name in ("HOME", "XDG_DATA_HOME"):
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setattr("pwd.getpwuid", {}.__getitem__)
+    assert str(get_default_directory()) == "/.local/share/privmm/cluster"

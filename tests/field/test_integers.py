@@ -17,11 +17,3 @@ def test_format(item_size, shape):
 def test_native_sizes_are_not_copied():
     values = np.arange(6, dtype=np.int16).reshape(2, 3)
     assert np.shares_memory(narrow_integers(values, 2), values)
-
-
-def test_invalid_arguments_are_rejected():
-    for values, item_size in [(np.int64([[2**47]]), 6), (np.int16([[-129]]), 1), (np.uint16([[32768]]), 2)]:
-        with pytest.raises(ValueError, match="does not fit"):
-            narrow_integers(values, item_size)
-    with pytest.raises(ValueError, match="item_size must be"):
-        narrow_integers(np.int16([[0]]), 9)

@@ -59,7 +59,7 @@ def test_recovered_blocks_match_the_reference(
     np.testing.assert_array_equal(
         centre_residues([values] * prime_count), residues[:, : shape[0], : shape[1]]
     )
-    np.testing.assert_array_equal(outs[1].ravel(), narrow_integers(values, item_size, is_checked=True))
+    np.testing.assert_array_equal(outs[1].ravel(), narrow_integers(values, item_size))
 
 
 def test_recovery_refuses_an_unchecked_piece():

@@ -364,3 +364,15 @@ async def test_server_resumes_no_session(credentials):
         session, _ = await asyncio.to_thread(read_greeting, context, port)
         _, is_resumed = await asyncio.to_thread(read_greeting, context, port, session)
     assert not is_resumed
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="needs IPv6")
+async def test_ipv6_wildcard_accepts_ipv4_and_reports_its_address(credentials):
+    context, server = create_transport_context(credentials / "coordinator"), Recorder()
+    listener = tls_sockets.create_listener("::", 0)
+    async with accept_tls_connections(lambda: server, listener, context):
+        client = await open_tls_connection(Recorder, HOST, listener.getsockname()[1], context)
+        await wait_until_async(lambda: server.transport)
+    assert server.transport.get_extra_info("peername") == client.transport.get_extra_info("sockname")
+    client.transport.close()
+    await asyncio.gather(client.lost, server.lost)

@@ -151,3 +151,12 @@ async def test_memory_of_a_freed_share_returns_to_the_kernel(tmp_path):
     resident_bytes = psutil.Process().memory_info().rss
     del buffers[:8]
     assert psutil.Process().memory_info().rss < resident_bytes - 7 * spec.resident_bytes
+
+
+def test_prefetch_reads_the_whole_file_and_ignores_a_missing_one(tmp_path):
+    files, process = ShareFiles(tmp_path, 1), psutil.Process()
+    assert files.write_share("set-0", np.zeros(1 << 22, np.int16))
+    read_bytes = process.io_counters().read_chars
+    for sharing_id in ("set-0", "set-1"):
+        files.prefetch_share(sharing_id)
+    assert process.io_counters().read_chars - read_bytes >= files.list_sizes()["set-0"]

@@ -169,7 +169,7 @@ def encode_frame(values: IntegerMatrix, value_bits: int, label: str) -> Frame:
         block = values[start : start + block_rows]
         if needs_check:
             check_value_range(int(block.min()), int(block.max()), min(value_bits, 64))
-        narrowed = narrow_integers(block, item_size, is_checked=True)
+        narrowed = narrow_integers(block, item_size)
         payload[start : start + block_rows] = narrowed.reshape(len(block), -1)
     write_header(frame, label)
     return frame

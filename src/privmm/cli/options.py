@@ -80,7 +80,9 @@ def combine_options(*decorators: Decorator[Any]) -> Decorator[Any]:
 
 
 def get_default_directory() -> Path:
-    return Path(os.environ.get("XDG_DATA_HOME") or Path.home() / ".local/share") / "privmm/cluster"
+    """A user ID without a home directory gets the root directory, as in Docker."""
+    data_home = os.environ.get("XDG_DATA_HOME") or os.path.expanduser("~/.local/share").removeprefix("~")
+    return Path(data_home, "privmm/cluster")
 
 
 def load_node_config(path: Path, role: str, config_type: type[ConfigT], **overrides: object) -> ConfigT:

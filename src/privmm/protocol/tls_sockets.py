@@ -61,17 +61,28 @@ async def start_tls_client(
     return (await start_transport(create_protocol, connected, tls, context))[1]
 
 
+def create_listener(host: str, port: int) -> socket.socket:
+    """`host` is an IP address. "::" includes the IPv4 addresses."""
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.create_server(
+        (host, port), family=family, backlog=_LISTEN_BACKLOG, dualstack_ipv6=host == "::"
+    )
+
+
+def _unmap_address(address: tuple[Any, ...]) -> tuple[Any, ...]:
+    """A dual-stack socket reports an IPv4 address in IPv6's form."""
+    return (address[0].removeprefix("::ffff:"), address[1]) if "." in address[0] else address
+
+
 @contextlib.asynccontextmanager
 async def serve_tls(
     create_protocol: Callable[[], asyncio.BaseProtocol], host: str, port: int, context: SSL.Context
 ) -> AsyncIterator[None]:
     """Listen on every address of `host`. Established connections outlive the context."""
-    addresses = await asyncio.get_running_loop().getaddrinfo(
-        host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE
-    )
+    addresses = await asyncio.get_running_loop().getaddrinfo(host or "0.0.0.0", port, type=socket.SOCK_STREAM)
     async with contextlib.AsyncExitStack() as stack:
-        for family, *_, address in set(addresses):
-            listener = socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG)
+        for address in {str(info[4][0]) for info in addresses}:
+            listener = create_listener(address, port)
             await stack.enter_async_context(accept_tls_connections(create_protocol, listener, context))
         yield
 
@@ -150,8 +161,8 @@ async def start_transport(
         extra: dict[str, Any] = {
             "pinned_peer": await check_pin(tls) if check_pin else None,
             "socket": connected,
-            "sockname": connected.getsockname(),
-            "peername": connected.getpeername(),
+            "sockname": _unmap_address(connected.getsockname()),
+            "peername": _unmap_address(connected.getpeername()),
             "sslcontext": context,
             "peercert": describe_certificate(tls.get_peer_certificate(as_cryptography=True)),
         }

@@ -4,8 +4,7 @@ import ipaddress
 import socket
 
 from privmm.errors import InvalidInputError
-
-_LISTEN_BACKLOG = 4096
+from privmm.protocol import tls_sockets
 
 
 def _parse_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
@@ -46,12 +45,8 @@ def resolve_own_host(host: str) -> str:
 
 def create_listener(host: str | None, port: int) -> socket.socket:
     """Listen on all interfaces, since `host` may be a NAT's, unless `host` is a loopback address."""
-    bind_host = host if host and is_loopback(host) else ""
-    is_dual_stack = not bind_host and socket.has_dualstack_ipv6()
-    family = socket.AF_INET6 if is_dual_stack or ":" in bind_host else socket.AF_INET
+    wildcard_host = "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
     try:
-        return socket.create_server(
-            (bind_host, port), family=family, backlog=_LISTEN_BACKLOG, dualstack_ipv6=is_dual_stack
-        )
+        return tls_sockets.create_listener(host if host and is_loopback(host) else wildcard_host, port)
     except OSError as error:
         raise InvalidInputError(f"cannot listen on peer_port {port}: {error}") from error
