@@ -57,7 +57,23 @@ A cache on tmpfs, ramfs or zram gets no default budget, and a configured one is 
 
 A worker had at most 81 descriptors. At 300 workers that is about 350, and 15 MB of idle connections, by calculation.
 
+## Containers and clouds
+
+Twelve workers ran in network namespaces of their own, with one coordinator whose name had an IPv4 and an IPv6 address. Four jobs with `data_path="peers"` were exact in each run.
+
+| condition | before | now |
+|---|---|---|
+| `bind_host = "::"`, and a worker with only IPv4 | It never joined: Python's listener is IPv6-only by default | Joins |
+| A user ID without a passwd entry (in a user namespace), and an empty environment | `RuntimeError: Could not determine home directory`, although `--data-directory` was given | Joins |
+| An empty environment, and a `HOME` that does not exist | Worked | Works |
+| Only IPv6, and dual stack | Worked | Peers connect |
+| A NAT that forwards the peer port, with and without `--peer-host` | Could not join on `::` | Peers connect |
+| A NAT that forwards nothing | Could not join on `::` | It takes part, and nobody connects to it |
+
+A dual-stack worker is listed at the address from which it reaches a shard. If that is IPv6, workers with only IPv4 cannot dial it, which costs only time.
+
 ## Changed tests
 
 - `test_pieces_equal_the_packed_products` and `test_stacked_product_on_any_number_of_threads` multiply one share with the same total rows, since no task stacks several.
 - `test_budgets_follow_the_machine_unless_configured` expects the new default, and two tests of the disk budget count 12 bits a residue.
+- `test_invalid_arguments_are_rejected` of `narrow_integers` is deleted with that check. Its one caller, `encode_frame`, checks the range itself.
