@@ -59,7 +59,7 @@ A worker had at most 81 descriptors. At 300 workers that is about 350, and 15 MB
 
 ## Containers and clouds
 
-Twelve workers ran in network namespaces of their own, with one coordinator whose name had an IPv4 and an IPv6 address. Four jobs with `data_path="peers"` were exact in each run.
+Twelve workers ran in network namespaces of their own, with one coordinator whose name had an IPv4 and an IPv6 address. Every job, with `data_path="peers"`, was exact.
 
 | condition | before | now |
 |---|---|---|
@@ -71,6 +71,7 @@ Twelve workers ran in network namespaces of their own, with one coordinator whos
 | A NAT that forwards nothing | Could not join on `::` | It takes part, and nobody connects to it |
 
 A dual-stack worker is listed at the address from which it reaches a shard. If that is IPv6, workers with only IPv4 cannot dial it, which costs only time.
+With `bind_host = "0.0.0.0"`, all but the IPv6-only worker joined. In one of two runs, on overloaded cores, three dual-stack workers took over 50 s, and I did not find out why.
 
 ## Changed tests
 
