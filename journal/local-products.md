@@ -31,6 +31,7 @@ Between two processes of one machine, TLS, TCP and aiohttp copied each byte abou
 | The client maps the ring, and decodes in place | Wrong: a slot could change after its checksum was verified. |
 
 The ring has no lease and no release message. The client verifies its own copy, so an overwritten slot costs one more request, and a killed process leaves nothing behind.
+A client in another PID or user namespace cannot open the ring, and got exact products by HTTPS.
 The shard offers a slot only to a peer in its own network namespace. Otherwise a benchmark's modelled link would be bypassed.
 
 I expected each copy to cost 0.1 s a GB. With other cores busy, one from and to DRAM costs 0.35.

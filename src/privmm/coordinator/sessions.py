@@ -196,7 +196,6 @@ class WorkerSession(KeepaliveConnection[Any]):
         super().__init__(table.decoder)
         self._table = table
         self._hello_timer = self._loop.call_later(_HELLO_TIMEOUT_S, self.abort)
-        self._resume_timer: asyncio.TimerHandle | None = None
         self.account = WorkerAccount()
         self.key = ""
         """Names the worker's process, from its Hello on."""
@@ -226,8 +225,7 @@ class WorkerSession(KeepaliveConnection[Any]):
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
-        for timer in filter(None, (self._hello_timer, self._resume_timer)):
-            timer.cancel()
+        self._hello_timer.cancel()
         if self in self.account.sessions:
             self.account.sessions.remove(self)
         self._table.deactivate_session(self)
@@ -244,10 +242,7 @@ class WorkerSession(KeepaliveConnection[Any]):
     def add_cost(self, cost_s: float) -> None:
         """Charge `cost_s` of this process's CPU time to the worker, and stop reading while it is in debt."""
         self.account.budget.add_cost(cost_s)
-        pause_s = self.account.budget.update_credit(time.monotonic())
-        if pause_s and self.is_open and self._resume_timer is None:
-            self.transport.pause_reading()
-            self._resume_timer = self._loop.call_later(pause_s, self._resume_reading)
+        self.pause_reading(self.account.budget.update_credit(time.monotonic()))
 
     def record_accepted_piece(self) -> None:
         self.account.accepted_piece_count += 1
@@ -292,7 +287,3 @@ class WorkerSession(KeepaliveConnection[Any]):
             self.refuse(
                 f"the protocol version must be {messages.PROTOCOL_VERSION}: upgrade this worker", True
             )
-
-    def _resume_reading(self) -> None:
-        self._resume_timer = None
-        self.transport.resume_reading()

@@ -76,6 +76,7 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
         self._outbox: list[bytes] = []
         self._flush_handle: asyncio.Handle | None = None
         self._is_flush_urgent = False
+        self._resume_timer: asyncio.TimerHandle | None = None
         self.transport: asyncio.Transport
         self.is_open = False
         self.is_writable = True
@@ -105,6 +106,18 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_open = False
         self._payload = self._tcp_socket = None
+        if self._resume_timer:
+            self._resume_timer.cancel()
+
+    def pause_reading(self, duration_s: float) -> None:
+        """It has no effect during another pause, or if `duration_s` is 0."""
+        if duration_s and self.is_open and self._resume_timer is None:
+            self.transport.pause_reading()
+            self._resume_timer = self._loop.call_later(duration_s, self._resume_reading)
+
+    def _resume_reading(self) -> None:
+        self._resume_timer = None
+        self.transport.resume_reading()
 
     def get_write_buffer_size(self) -> int:
         return self.transport.get_write_buffer_size()

@@ -52,7 +52,6 @@ class PeerConnection(Connection[Message]):
     def __init__(self) -> None:
         super().__init__(self.decoder)
         self._blocked_message_count = 0
-        self._resume_timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._listener: PeerListener = transport.get_extra_info("pinned_peer")
@@ -63,8 +62,6 @@ class PeerConnection(Connection[Message]):
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
-        if self._resume_timer:
-            self._resume_timer.cancel()
         self._listener.remove_connection(self)
 
     def resume_writing(self) -> None:
@@ -102,11 +99,4 @@ class PeerConnection(Connection[Message]):
         elif self._payload is None:
             self._budget.add_cost(nbytes * _DISCARDED_BYTE_COST_S)
         super().buffer_updated(nbytes)
-        pause_s = self._budget.update_credit(time.monotonic())
-        if pause_s and self.is_open and self._resume_timer is None:
-            self.transport.pause_reading()
-            self._resume_timer = self._loop.call_later(pause_s, self._resume_reading)
-
-    def _resume_reading(self) -> None:
-        self._resume_timer = None
-        self.transport.resume_reading()
+        self.pause_reading(self._budget.update_credit(time.monotonic()))
