@@ -29,8 +29,8 @@ async def test_only_a_busy_scheduler_with_long_tasks_pauses(monkeypatch, row_cou
 
 
 @pytest.mark.parametrize("is_urgent", [False, True])
-async def test_cancel_of_a_delivered_piece_waits_for_the_next_command(is_urgent):
+async def test_urgency_of_a_command_reaches_its_connection(is_urgent):
     session = Mock()
     links = WorkerLinks(Mock(), Mock(active={"key": session}), Mock(), Mock())
-    links.send_message(["key"], Cancel(1, is_urgent))
+    links.send_message(["key"], Cancel(1), is_urgent)
     assert session.send_frame.call_args.args[1] is is_urgent
