@@ -76,7 +76,7 @@ def test_padded_zeros_are_uniform_and_differ_by_key_prime_and_range():
         codes = unpack_part(padded, prime_index, count) + prime // 2
         chi_square = ((np.bincount(codes, minlength=prime) - count / prime) ** 2).sum() * prime / count
         assert abs(chi_square - prime) < 5 * (2 * prime) ** 0.5
-        pads += [codes[: 1 << 15], codes[1 << 13 : 5 << 13]]
+        pads += [codes[: 1 << 15], codes[1 << 12 : 9 << 12]]
     assert np.abs(np.corrcoef(pads) - np.eye(len(pads))).max() < 0.03
 
 

@@ -1,6 +1,7 @@
 """The rules that keep an honest author or collector from being blamed, on one bare collected cell."""
 
 import hashlib
+from collections import deque
 from unittest.mock import AsyncMock, MagicMock, Mock
 
 import numpy as np
@@ -12,6 +13,7 @@ from privmm.coordinator.shard import blocks
 from privmm.coordinator.shard.cell import CellPieces
 from privmm.coordinator.shard.collection import Phase
 from privmm.coordinator.shard.collection_table import CollectionTable
+from privmm.coordinator.shard.collector_timing import CollectorTiming, Reply
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.piece_receiver import PieceReceiver
 from privmm.protocol import collecting_messages as messages
@@ -73,7 +75,7 @@ class Cell:
 
     def send_payload(self, index, sender=None, request_id=None):
         """Return whether the shard takes the next payload of collector `index`."""
-        request, sizes = self.get_request(index), self.cell.collectors[index].expected_sizes
+        request, sizes = self.get_request(index), self.cell.collectors[index].reply.expected_sizes
         reply_type = messages.Result if isinstance(request, messages.Interpolate) else messages.FetchedPart
         reply = reply_type(self.ids[index], request_id or request.request_id)
         return self.table.receive_message(sender or self.collectors[index], reply, Mock(nbytes=sizes[0]))
@@ -165,7 +167,8 @@ def test_a_collector_is_excluded_only_once_every_used_part_has_passed(has_wrong_
 def test_a_collector_that_starts_fast_and_stalls_makes_no_other_late():
     """The honest one needs 20 s, on a congested link."""
     cell = Cell(width=3000).fill()
-    honest, interval_s = cell.cell.collectors[1], 20 / len(cell.cell.collectors[1].expected_sizes)
+    honest = cell.cell.collectors[1].reply
+    interval_s = 20 / len(honest.expected_sizes)
     cell.clock.run_until(lambda: False, 0.002)
     cell.send_payload(0)
     while not cell.list_failed_keys():
@@ -177,10 +180,10 @@ def test_a_collector_that_starts_fast_and_stalls_makes_no_other_late():
 
 def test_the_latency_of_a_tiny_result_does_not_lengthen_later_timeouts():
     cell = Cell(width=1).fill()
-    initial_timeout_s = cell.table.get_push_timeout_s(cell.cell)
+    initial_timeout_s = cell.table.timing.get_push_timeout_s(0, cell.clock.now)
     cell.clock.run_until(lambda: False, 0.1)
     assert cell.send_payload(0) and cell.send_payload(1)
-    assert cell.table.get_push_timeout_s(cell.cell) <= initial_timeout_s
+    assert cell.table.timing.get_push_timeout_s(0, cell.clock.now) <= initial_timeout_s
 
 
 @pytest.mark.parametrize("is_forged", [False, True])
@@ -203,8 +206,10 @@ def test_a_shard_collects_no_cell_with_stored_masks_whatever_its_scheduler_order
 
 def test_collectors_that_trickle_together_hold_a_cell_for_a_bounded_time():
     cell = Cell(width=3000).fill()
-    while any(item.expected_sizes for item in cell.cell.collectors) and cell.clock.now < 1000:
-        deadline = min(collector.deadline for collector in cell.cell.collectors)
+    while any(item.reply.expected_sizes for item in cell.cell.collectors) and cell.clock.now < 1000:
+        deadline = min(
+            cell.cell.get_deadline(collector, cell.clock.now) for collector in cell.cell.collectors
+        )
         cell.clock.run_until(lambda: False, 0.9 * (deadline - cell.clock.now))
         if not cell.list_failed_keys():
             assert cell.send_payload(0) and cell.send_payload(1)
@@ -213,9 +218,30 @@ def test_collectors_that_trickle_together_hold_a_cell_for_a_bounded_time():
 
 def test_the_slow_collectors_of_many_cells_are_no_sign_of_congestion():
     """Honest collectors finish first, so a window of small cells may have only malicious senders left."""
-    table = Cell().table
-    for cell_id in range(8):
-        finished = Mock(received_bytes=1, expected_sizes=[], s_per_byte=1e-8)
-        slow = Mock(received_bytes=1, expected_sizes=[1], s_per_byte=1.0)
-        table.cells[cell_id] = Mock(phase=Phase.RECEIVING, collectors=[finished, slow])
-    assert table.get_congested_s_per_byte() <= 1e-8
+    timing = CollectorTiming()
+    for index in range(32):
+        timing.add_reply(str(index), reply := Reply(0.0, deque([10**6])))
+        if index % 4:
+            reply.received_bytes, reply.ended_at = reply.expected_sizes.pop(), 0.01
+    assert timing.get_usual_s(10**6, 1000.0) == pytest.approx(0.01)
+
+
+def test_a_collector_that_reports_its_parts_late_lengthens_no_timeout_and_is_charged():
+    cell = Cell()
+    authors = cell.authors[:RECOVERY_THRESHOLD]
+    for author in authors:
+        cell.push_parts(author, reporters=[cell.collectors[0]] * 2)
+    timeout_s = cell.table.timing.get_push_timeout_s(0, 0)
+    cell.clock.run_until(lambda: False, 0.4)
+    report = messages.PartsHeld(cell.ids[1], {author.key: HASH for author in authors})
+    cell.table.receive_message(cell.collectors[1], report, None)
+    assert cell.table.timing.get_push_timeout_s(0, 0) == timeout_s
+    assert cell.cell.delays_s == pytest.approx({"1": 0, "2": 0.4})
+
+
+def test_a_shard_collects_nothing_for_a_minute_once_most_collectors_have_failed():
+    timing = CollectorTiming()
+    for index in range(9):
+        assert not timing.is_collecting_failing(0)
+        timing.record_outcome(str(index), index >= 4, 0)
+    assert timing.is_collecting_failing(59) and not timing.is_collecting_failing(61)

@@ -201,11 +201,15 @@ def test_a_collector_cannot_trickle_its_result(fraction):
     cluster = start_job()
     cell = wait_for_cell(cluster, lambda cell: cell.phase is Phase.RECEIVING)
     collector, started_at = cell.collectors[0], cluster.clock.now
-    collector.expected_sizes.extend([1] * 218)  # As in an audit at full size.
+    collector.reply.expected_sizes.extend([1] * 218)  # As in an audit at full size.
     frame = messages.Result(collector.collection_id, 1), create_payload(1)
     cluster.run_for(0.5)
-    while collector in cell.collectors and collector.expected_sizes and cluster.clock.now < started_at + 300:
-        cluster.run_for(fraction * (collector.deadline - cell._table.get_time()))
+    while (
+        collector in cell.collectors
+        and collector.reply.expected_sizes
+        and cluster.clock.now < started_at + 300
+    ):
+        cluster.run_for(fraction * (cell.get_deadline(collector, now := cell._table.get_time()) - now))
         cell._table.receive_message(collector.session, *frame)
     assert cluster.clock.now < started_at + 15
 

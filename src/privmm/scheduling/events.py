@@ -72,10 +72,15 @@ class PiecesWithdrawn(Message, frozen=True):
 
 
 class CollectionFailed(Message, frozen=True):
-    """The shard now takes the cell's pieces itself. It saw `collector_keys` answer late or not at all."""
+    """The shard has replaced `collector_keys`, which it saw answer late or not at all."""
 
     cell_id: int
     collector_keys: list[str]
+
+
+class CollectorsTimed(Message, frozen=True):
+    delays_s: dict[str, float]
+    """By key: how much longer than for the others a cell has waited for each of its collectors."""
 
 
 class PeerTrafficCounted(Message, frozen=True):
@@ -161,7 +166,7 @@ class WorkerReported(Message, frozen=True):
 
 
 JobEvent = StartJob | PromoteJob | StopJob | SetsDeleted | RequiredDisks | ReleaseBlock
-PeerEvent = PiecesWithdrawn | CollectionFailed | PeerTrafficCounted
+PeerEvent = PiecesWithdrawn | CollectionFailed | CollectorsTimed | PeerTrafficCounted
 ProgressEvent = (
     ProjectionsKept | CellOpened | PiecesChecked | PieceRejected | CellClosed | TransferAborted | PeerEvent
 )

@@ -63,6 +63,7 @@ class EventHandlers:
             events.CollectionFailed: lambda event, now: roles.record_late_collectors(
                 event.collector_keys, now
             ),
+            events.CollectorsTimed: lambda event, _: roles.record_delays(event.delays_s),
             events.PeerTrafficCounted: self._count_peer_traffic,
             events.CellClosed: self._close_cell,
         }

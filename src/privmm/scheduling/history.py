@@ -32,6 +32,8 @@ class WorkerHistory:
     peer_pause: RolePause = field(default_factory=RolePause)
     """It neither deals nor collects."""
     collector_pause: RolePause = field(default_factory=RolePause)
+    collector_delay_s: float = 0.0
+    """The delays that it has caused as a collector, on the scale of `PeerRoles.record_delays`."""
 
     @property
     def is_unreliable(self) -> bool:

@@ -20,6 +20,8 @@ from privmm.scheduling.history import WorkerHistory
 from privmm.scheduling.state import Cell, Job, Share
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
+_PROMPT_FRACTION = 1 - 2 * tuning.MALICIOUS_FRACTION
+
 
 class Dealing(NamedTuple):
     dealers: WorkerSet
@@ -37,7 +39,7 @@ class PeerRoles:
         self._collectors: dict[Cell, list[FleetWorker]] = {}
         """Of each open cell that is collected, by prime."""
         self._ported = self._stopped = self._late_collectors = NO_WORKERS
-        self.update_at = 0.0
+        self._max_delay_s = self.update_at = 0.0
 
     def update_workers(self, now: float) -> None:
         """Derive the sets of workers from their statuses and penalties, if either has changed."""
@@ -73,6 +75,18 @@ class PeerRoles:
             if history := self._fleet.histories.get(key.partition("/")[0]):
                 history.collector_pause.start(now)
                 self.update_at = now
+
+    def record_delays(self, delays_s: dict[str, float]) -> None:
+        """Queue each collector behind the others, by its delay. The last fifth collects last.
+
+        A worker leaves that fifth once the others' delays have passed its own. So slow collectors, however
+        they time their answers, together cause about as much delay as the prompt ones do.
+        """
+        for key, delay_s in delays_s.items():
+            if history := self._fleet.histories.get(key.partition("/")[0]):
+                history.collector_delay_s = max(history.collector_delay_s, self._max_delay_s) + delay_s
+        totals_s = sorted(w.history.collector_delay_s for w in self._fleet.iterate_workers(self.find_peers()))
+        self._max_delay_s = totals_s[int(_PROMPT_FRACTION * len(totals_s))] if totals_s else 0.0
 
     def choose_dealers(self, share: Share, recipient_count: int) -> Dealing | None:
         """Return None if the shard should send `share` itself."""
@@ -116,7 +130,7 @@ class PeerRoles:
         candidates = self.find_peers() - self._late_collectors - refused
         workers = list(self._fleet.iterate_workers(candidates))
         self._generator.shuffle(workers)
-        workers.sort(key=lambda worker: (self._is_slow(worker), self._reserved_bytes[worker]))
+        workers.sort(key=self._rank_collector)
         size_bytes, prime_count, chosen = _get_collection_bytes(a, b), a.spec.prime_count, list[FleetWorker]()
         for worker in workers * math.ceil(prime_count / max(1, len(workers))):
             needed_bytes = self._reserved_bytes[worker] + (chosen.count(worker) + 1) * size_bytes
@@ -125,6 +139,10 @@ class PeerRoles:
             if len(chosen) == 2 * prime_count:
                 break
         return chosen if len(chosen) >= prime_count else []
+
+    def _rank_collector(self, worker: FleetWorker) -> tuple[bool, bool, int]:
+        is_delaying = worker.history.collector_delay_s > self._max_delay_s
+        return is_delaying, self._is_slow(worker), self._reserved_bytes[worker]
 
     def find_peers(self) -> WorkerSet:
         return (self._fleet.usable & self._ported) - self._stopped - self._fleet.overdue

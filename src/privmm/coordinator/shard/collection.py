@@ -7,7 +7,7 @@ gets a Grant instead. So no dispute between an author and a collector needs a ve
 import enum
 import math
 import secrets
-from collections import deque
+from collections import defaultdict, deque
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
@@ -16,22 +16,18 @@ from privmm.coding.geometry import SharingGeometry
 from privmm.coding.masks import draw_keys
 from privmm.coding.pads import split_residues
 from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
+from privmm.coordinator.shard.collector_timing import Reply
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.field.primes import get_packed_size
 from privmm.planning.memory import get_collection_bytes
 from privmm.protocol import collecting_messages as messages
-from privmm.protocol.commands import OpenCell
+from privmm.protocol.commands import Message, OpenCell
 from privmm.protocol.messages import Offer
 from privmm.protocol.peer_messages import MAX_PEER_PAYLOAD_BYTES
 from privmm.scheduling import events
 
 if TYPE_CHECKING:
     from privmm.coordinator.shard.collection_table import CollectingSession, CollectionTable
-
-_MIN_ANSWER_TIMEOUT_S, _ANSWER_TIMEOUT_FACTOR = 4.0, 8
-_MAX_PACE_FACTOR = 4
-QUEUED_BYTES = 1 << 20
-"""A worker's message to the shard may wait behind a Result of another cell."""
 
 
 class Phase(enum.Enum):
@@ -63,22 +59,14 @@ class AuthorRecord:
 class CollectorRecord:
     session: "CollectingSession"
     peer_index: int
-    deadline: float
-    """For its next answer."""
     collection_id: int = field(default_factory=lambda: secrets.randbits(63))
     ticket_key: bytes = field(default_factory=lambda: draw_keys(1), repr=False)
     is_open: bool = False
     part_hashes: dict[str, bytes] = field(default_factory=dict)
-    expected_sizes: deque[int] = field(default_factory=deque)
-    """Of the payloads that the current request still needs."""
-    received_bytes: int = 0
-    s_per_byte: float = 0.0
-    """Both of the current request."""
+    reported_at: list[float] = field(default_factory=list)
+    """When each of `part_hashes` arrived."""
+    reply: Reply = field(default_factory=Reply)
     results: list[Any] = field(default_factory=list)
-
-
-def _get_answer_timeout_s(size_bytes: int, s_per_byte: float) -> float:
-    return _MIN_ANSWER_TIMEOUT_S + _ANSWER_TIMEOUT_FACTOR * size_bytes * s_per_byte
 
 
 class CollectedCell:
@@ -92,12 +80,13 @@ class CollectedCell:
         gates: list[PrivacyGate],
     ) -> None:
         """`gates` are those of both sharing sets."""
-        self._table, self._actions, self.gates = table, table.actions, gates
+        self._table, self._actions, self._timing, self.gates = table, table.actions, table.timing, gates
         self.command, self.pieces, self.code = command, pieces, a.code
         self.residue_count = a.block_width * b.block_width
         """Of a part."""
         self.part_bytes = get_packed_size(self.residue_count)
         self._collection_bytes = get_collection_bytes(a.code.recovery_threshold, self.part_bytes)
+        self._transfer_s = a.code.recovery_threshold * self.part_bytes / command.link_bytes_per_second
         self.block_count = a.code.row_splits * a.code.column_splits
         self.result_bytes = self.block_count * pieces.piece_size_bytes
         self._candidate_keys = command.collector_keys if self.part_bytes <= MAX_PEER_PAYLOAD_BYTES else []
@@ -107,7 +96,9 @@ class CollectedCell:
         self._authors: dict[str, AuthorRecord] = {}
         self._pending: dict[str, AuthorRecord] = {}
         """By name, as `_authors`: those whose parts some collector lacks."""
-        self._request_id, self._requested_at = 0, 0.0
+        self._request_id, self._first_offer_at = 0, math.inf
+        self.delays_s = defaultdict[str, float](float)
+        """By key: how much longer than for the others the cell has waited for each collector."""
         self.used_authors: dict[int, AuthorRecord] = {}
         """By point: those of the current results."""
         self._audit_queue, self._audited_index = deque[AuthorRecord](), 0
@@ -130,12 +121,12 @@ class CollectedCell:
         self.close_collections()
         self._withdraw_authors(list(self._authors.values()))
         pending, self._authors, self._pending = self._pending, {}, {}
-        self.phase = Phase.GATHERING
-        found = list(filter(None, map(self._table.find_collector, self._candidate_keys)))
-        deadline = self._table.get_time() + _get_answer_timeout_s(QUEUED_BYTES, self._table.result_s_per_byte)
+        self.phase, self._first_offer_at = Phase.GATHERING, math.inf
+        keys = [] if self._timing.is_collecting_failing(self._table.get_time()) else self._candidate_keys
+        found = list(filter(None, map(self._table.find_collector, keys)))
         for prime_index in range(self.code.prime_count if found else 0):
             session, peer_index = found[prime_index % len(found)]
-            self.collectors.append(collector := CollectorRecord(session, peer_index, deadline))
+            self.collectors.append(collector := CollectorRecord(session, peer_index))
             self._table.cells_by_collection[collector.collection_id] = self, prime_index
             self._table.directory.send_update(session)
             dimensions = prime_index, self.residue_count, self.code.recovery_threshold
@@ -147,6 +138,7 @@ class CollectedCell:
             self.receive_offer(author.session, author.offer)
 
     def close_collections(self) -> None:
+        self._end_replies()
         for collector in self.collectors:
             del self._table.cells_by_collection[collector.collection_id]
             collector.session.send_message(messages.CloseCollection(collector.collection_id))
@@ -159,23 +151,27 @@ class CollectedCell:
             self._candidate_keys = [key for key in self._candidate_keys if key != collector.session.key]
             self.open_collections()
             return
-        collector.is_open, collector.deadline = True, math.inf
+        collector.is_open = True
+        self.delays_s[collector.session.key] += max(0.0, self._table.get_time() - self._first_offer_at)
         for author in list(self._pending.values()):
             self._forward_piece(author)
+
+    def get_deadline(self, collector: CollectorRecord, now: float) -> float:
+        """Return when the next answer of `collector` is due."""
+        if collector.is_open:
+            return self._timing.get_reply_deadline(collector.reply, now)
+        return self._first_offer_at + self._timing.get_open_timeout_s(self._transfer_s, now)
 
     def check_deadlines(self, now: float) -> None:
         if self.phase in (Phase.CHECKING, Phase.DONE):
             return
-        timeout_s = self._table.get_push_timeout_s(self) if self._pending else 0.0
+        timeout_s = self._timing.get_push_timeout_s(self._transfer_s, now) if self._pending else 0.0
         late = [author for author in self._pending.values() if now > author.forwarded_at + timeout_s]
         for author in late:
             self._record_pushes(author)
-        failed = [item for item in self.collectors if now > item.deadline or not item.session.is_active]
+        failed = [c for c in self.collectors if not c.session.is_active or now > self.get_deadline(c, now)]
         if not self.pieces.is_full:
             failed += filter(self._table.is_collector_unreachable, self.collectors)
-        for collector in failed:  # If the link has slowed for all, the median must follow.
-            if collector.received_bytes and collector.expected_sizes and collector.session.is_active:
-                self._table.record_result_pace(collector)
         if failed:
             self._replace_collectors(failed)
             return
@@ -185,10 +181,17 @@ class CollectedCell:
     def _replace_collectors(self, collectors: list[CollectorRecord]) -> None:
         keys = list(dict.fromkeys(collector.session.key for collector in collectors))
         self._actions.send_event(events.CollectionFailed(self.command.cell_id, keys))
+        self._record_outcomes(keys)
         for key in keys:
             self._table.forget_pushes(key)
         self._candidate_keys = [key for key in self._candidate_keys if key not in keys]
         self.open_collections()
+
+    def _record_outcomes(self, failed_keys: list[str]) -> None:
+        for session in (item.session for item in self.collectors if item.session.is_active):
+            self._timing.record_outcome(
+                session.identity.name, session.key in failed_keys, self._table.get_time()
+            )
 
     # Authors.
 
@@ -198,6 +201,7 @@ class CollectedCell:
             author = AuthorRecord(session, offer)
             if self.collectors and len(self._authors) * self.part_bytes < self._collection_bytes:
                 self._authors[name] = self._pending[name] = author
+                self._first_offer_at = min(self._first_offer_at, self._table.get_time())
                 self._table.receiver.report_push(self.command.cell_id, session.key, True)
                 self._forward_piece(author)
                 return
@@ -215,8 +219,13 @@ class CollectedCell:
     def record_collector_hashes(self, collector: CollectorRecord, part_hashes: dict[str, bytes]) -> int:
         """Return how many of them were expected."""
         names = [name for name in part_hashes if name in self._pending and name not in collector.part_hashes]
+        now = self._table.get_time()
         for name in names:
+            # Only the first report is a sample, so that one slow collector lengthens no timeout.
+            if not any(name in other.part_hashes for other in self.collectors):
+                self._timing.push_latencies_s[name] = max(0.0, now - self._pending[name].forwarded_at)
             collector.part_hashes[name] = part_hashes[name]
+            collector.reported_at.append(now)
             self._match_hashes(self._pending[name])
         return len(names)
 
@@ -259,7 +268,6 @@ class CollectedCell:
             self._grant_piece(author)
             return
         del self._pending[author.name]
-        self._table.record_delivery(author)
         self._accept_parts(author)
 
     def _record_pushes(self, author: AuthorRecord) -> None:
@@ -302,6 +310,10 @@ class CollectedCell:
         if not self.used_authors:
             self.finish_check(None)
             return
+        self._record_outcomes([])
+        ready_at = [collector.reported_at[len(self.used_authors) - 1] for collector in self.collectors]
+        for collector, time_s in zip(self.collectors, ready_at, strict=True):
+            self.delays_s[collector.session.key] += time_s - min(ready_at)
         self._start_request(Phase.RECEIVING)
         names = [author.name for author in self.used_authors.values()]
         points = [
@@ -310,33 +322,29 @@ class CollectedCell:
         ]
         exponents = self.code.get_product_exponents()
         ranges = split_residues(self.residue_count, messages.get_result_range_length(self.block_count))
+        sizes = [self.block_count * get_packed_size(count) for _, count in ranges]
         for collector in self.collectors:
-            collector.expected_sizes.extend(self.block_count * get_packed_size(n) for _, n in ranges)
             request = messages.Interpolate(
                 collector.collection_id, self._request_id, names, points, exponents
             )
-            collector.session.send_message(request)
-        self._set_deadlines()
+            self._send_request(collector, request, sizes)
 
     def is_payload_expected(self, collector: CollectorRecord, request_id: int, size_bytes: int) -> bool:
-        sizes = collector.expected_sizes
+        sizes = collector.reply.expected_sizes
         return request_id == self._request_id and bool(sizes) and size_bytes == sizes[0]
 
     def receive_payload(self, collector: CollectorRecord, payload: Any) -> None:
-        self.received_bytes += collector.expected_sizes[0]
-        collector.received_bytes += collector.expected_sizes[0]
-        for item in self.collectors:  # One that has stalled must not keep the pace of its start.
-            if item.received_bytes and item.expected_sizes:
-                item.s_per_byte = (self._table.get_time() - self._requested_at) / item.received_bytes
-        collector.expected_sizes.popleft()
-        self._set_deadlines()
+        reply, now = collector.reply, self._table.get_time()
+        self.received_bytes += reply.expected_sizes[0]
+        reply.received_bytes += reply.expected_sizes.popleft()
+        if not reply.expected_sizes:
+            reply.ended_at, usual_s = now, self._timing.get_usual_s(reply.size_bytes, now)
+            self.delays_s[collector.session.key] += max(0.0, now - reply.started_at - usual_s)
         if self.phase is Phase.AUDITING:
             self._audit_part(collector, payload)
             return
         collector.results.append(payload)
-        if not collector.expected_sizes:
-            self._table.record_result_pace(collector)
-        if not any(collector.expected_sizes for collector in self.collectors):
+        if not any(collector.reply.expected_sizes for collector in self.collectors):
             self.phase = Phase.CHECKING
             self._actions.start_check(self)
 
@@ -352,35 +360,25 @@ class CollectedCell:
             self._fetch_parts([self.used_authors[point]] if point else list(self.used_authors.values()))
 
     def _start_request(self, phase: Phase) -> None:
-        self.phase, self._request_id, self._requested_at = phase, self._request_id + 1, self._table.get_time()
-        for collector in self.collectors:
-            collector.expected_sizes, collector.results = deque(), []
-            collector.received_bytes, collector.deadline = 0, math.inf
+        self.phase, self._request_id = phase, self._request_id + 1
+        self._end_replies()
 
-    def _set_deadlines(self) -> None:
-        """The cell's other collectors share the shard's link, so the fastest of them sets each one's pace.
-
-        They may all collude, so the shard's other cells bound it, unless those are all slow too.
-        """
-        congested_s_per_byte = self._table.get_congested_s_per_byte()
-        usual_s_per_byte = self._table.result_s_per_byte
-        started = [item for item in self.collectors if item.received_bytes]
+    def _end_replies(self) -> None:
         for collector in self.collectors:
-            paces = (item.s_per_byte for item in started if item.session is not collector.session)
-            collector.deadline = math.inf
-            if collector.expected_sizes:
-                size_bytes = collector.received_bytes + collector.expected_sizes[0]
-                s_per_byte = min(min(paces, default=usual_s_per_byte), _MAX_PACE_FACTOR * usual_s_per_byte)
-                s_per_byte = max(s_per_byte, congested_s_per_byte)
-                collector.deadline = self._requested_at + _get_answer_timeout_s(size_bytes, s_per_byte)
+            collector.reply.ended_at = min(collector.reply.ended_at, self._table.get_time())
+            collector.reply, collector.results = Reply(), []
+
+    def _send_request(self, collector: CollectorRecord, request: Message, payload_sizes: list[int]) -> None:
+        collector.reply = Reply(self._table.get_time(), deque(payload_sizes))
+        self._timing.add_reply(collector.session.identity.name, collector.reply)
+        collector.session.send_message(request)
 
     def _fetch_parts(self, authors: list[AuthorRecord]) -> None:
         self._start_request(Phase.AUDITING)
         self._audit_queue, self._passed_count, self._has_found_liar = deque(authors), 0, False
         collector, names = self.collectors[self._audited_index], [author.name for author in authors]
-        collector.expected_sizes.extend([self.part_bytes] * len(names))
-        self._set_deadlines()
-        collector.session.send_message(messages.FetchParts(collector.collection_id, self._request_id, names))
+        request = messages.FetchParts(collector.collection_id, self._request_id, names)
+        self._send_request(collector, request, [self.part_bytes] * len(names))
 
     def _audit_part(self, collector: CollectorRecord, payload: Any) -> None:
         """A part with its author's own hash is evidence against that author alone."""

@@ -1,7 +1,6 @@
-"""What a shard's collected cells share: its link, its timeouts and its record of failed pushes. No I/O."""
+"""What a shard's collected cells share: its link, its clock and its record of failed pushes. No I/O."""
 
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from typing import Any, Protocol
@@ -11,13 +10,8 @@ import msgspec
 from privmm.coding.decoding import WrongResult
 from privmm.coding.geometry import SharingGeometry
 from privmm.coordinator.shard.cell import CellPieces
-from privmm.coordinator.shard.collection import (
-    QUEUED_BYTES,
-    AuthorRecord,
-    CollectedCell,
-    CollectorRecord,
-    Phase,
-)
+from privmm.coordinator.shard.collection import AuthorRecord, CollectedCell, CollectorRecord, Phase
+from privmm.coordinator.shard.collector_timing import CollectorTiming
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.privacy_gate import CertifiedSession, PrivacyGate
 from privmm.protocol import collecting_messages as messages
@@ -30,10 +24,6 @@ from privmm.scheduling.tuning import MALICIOUS_FRACTION, REPORT_QUORUM_FACTOR
 _WINDOW_CELL_COUNT, _WINDOW_BYTES = 2, 64 << 20
 """Results that are requested and unchecked stop at the later of these. A liar spoils no others."""
 _CHECK_INTERVAL_S = 0.25
-_MIN_CONGESTED_SENDER_COUNT = 7
-"""No single cell has this many collectors."""
-_MIN_PUSH_TIMEOUT_S, _PUSH_TIMEOUT_FACTOR = 0.5, 4
-_INITIAL_PUSH_LATENCY_S, _INITIAL_RESULT_S_PER_BYTE = 0.25, 5e-7
 
 
 class CollectingSession(CertifiedSession, Protocol):
@@ -94,12 +84,7 @@ class CollectionTable:
         """With the collection's prime index."""
         self._failed_pushes = defaultdict[str, set[str]](set)
         """By collector key: the keys of the authors whose last push to it has failed."""
-        self._push_latencies_s: dict[str, float] = {}
-        """The latest of each connected author, by name, so that no tenth of them can set the median."""
-        self._result_paces: dict[str, float] = {}
-        """Likewise, the seconds per byte of each collector's latest result."""
-        self.result_s_per_byte = _INITIAL_RESULT_S_PER_BYTE
-        """Their median."""
+        self.timing = CollectorTiming()
         self._has_timer, self._check_at, self._paused_s = False, 0.0, 0.0
 
     def open_cell(
@@ -121,12 +106,12 @@ class CollectionTable:
             cell.close_collections()
             counts = 0, cell.received_bytes, cell.peer_bytes
             self.actions.send_event(events.PeerTrafficCounted(cell.command.run.run_id, *counts))
+            self.actions.send_event(events.CollectorsTimed(dict(cell.delays_s)))
             self._request_results()
 
     def remove_worker(self, worker_key: str, name: str) -> None:
         self.forget_pushes(worker_key)
-        self._push_latencies_s.pop(name, None)
-        self._result_paces.pop(name, None)
+        self.timing.push_latencies_s.pop(name, None)
         for cell in self.cells.values():
             cell.remove_author(name)
         if self.cells:  # It may be a collector, and an audit may be the caller.
@@ -196,33 +181,6 @@ class CollectionTable:
         keys = self._failed_pushes[collector.session.key]
         keys -= {key for key in keys if key not in self._sessions}
         return len(keys) > REPORT_QUORUM_FACTOR * math.ceil(MALICIOUS_FRACTION * len(self._sessions))
-
-    def record_delivery(self, author: AuthorRecord) -> None:
-        self._push_latencies_s[author.name] = self.get_time() - author.forwarded_at
-
-    def record_result_pace(self, collector: CollectorRecord) -> None:
-        """The time of a result below QUEUED_BYTES is mostly latency, so it shows no slow link by itself."""
-        duration_s = collector.s_per_byte * collector.received_bytes
-        max_s_per_byte = max(_INITIAL_RESULT_S_PER_BYTE, duration_s / QUEUED_BYTES)
-        self._result_paces[collector.session.identity.name] = min(collector.s_per_byte, max_s_per_byte)
-        self.result_s_per_byte = statistics.median_low(self._result_paces.values())
-
-    def get_congested_s_per_byte(self) -> float:
-        """Return the pace of the fastest result in transit, or 0 if its senders are few enough to collude."""
-        cells = (cell for cell in self.cells.values() if cell.phase is Phase.RECEIVING)
-        # Once a cell's honest collectors have finished, only its malicious ones may be left.
-        cells = (cell for cell in cells if all(item.expected_sizes for item in cell.collectors))
-        senders = [item for cell in cells for item in cell.collectors if item.received_bytes]
-        if len({item.session.key for item in senders}) < _MIN_CONGESTED_SENDER_COUNT:
-            return 0.0
-        return min(item.s_per_byte for item in senders)
-
-    def get_push_timeout_s(self, cell: CollectedCell) -> float:
-        """All authors may push at once, so the collector's link carries R parts before the last arrives."""
-        transfer_s = cell.code.recovery_threshold * cell.part_bytes / cell.command.link_bytes_per_second
-        latency_s = statistics.median_low(self._push_latencies_s.values() or [_INITIAL_PUSH_LATENCY_S])
-        queueing_s = QUEUED_BYTES * max(self.result_s_per_byte, self.get_congested_s_per_byte())
-        return _MIN_PUSH_TIMEOUT_S + _PUSH_TIMEOUT_FACTOR * (transfer_s + latency_s + queueing_s)
 
     def _request_results(self) -> None:
         cells = self.cells.values()

@@ -1,0 +1,91 @@
+"""How long a shard waits for collectors. It does no I/O.
+
+A timeout only ends a stall. It is a multiple of what the shard's other collectors need, and so follows a
+congested link. A shorter delay is charged to its collector, which the scheduler then chooses less often.
+"""
+
+import math
+import statistics
+from collections import deque
+from dataclasses import dataclass, field
+
+_MIN_REPLY_TIMEOUT_S, _MIN_PUSH_TIMEOUT_S, _TIMEOUT_FACTOR = 3.0, 0.5, 4
+_SAMPLE_COUNT = 15
+"""The scheduler draws collectors at random, so a malicious tenth is rarely the majority of this many."""
+_MAX_S_PER_BYTE = 1e-5
+"""Bounds what such a majority can cause. The bound is lower with fewer samples, where one is more likely."""
+_FRAME_BYTES = 1 << 20
+"""Of a Result. A worker's other messages may wait behind one, and a much smaller reply is mostly latency."""
+_INITIAL_PUSH_LATENCY_S = 0.5
+_OUTCOME_LIFETIME_S, _MIN_FAILURE_COUNT = 60.0, 4
+
+
+@dataclass(eq=False)
+class Reply:
+    """The payloads that answer one request to a collector."""
+
+    started_at: float = 0.0
+    expected_sizes: deque[int] = field(default_factory=deque)
+    received_bytes: int = 0
+    ended_at: float = math.inf
+    """When it was complete or abandoned."""
+
+    def __post_init__(self) -> None:
+        self.size_bytes = sum(self.expected_sizes)
+
+    @property
+    def due_bytes(self) -> int:
+        """Those that have arrived, and those of the next payload."""
+        return self.received_bytes + (self.expected_sizes[0] if self.expected_sizes else 0)
+
+
+class CollectorTiming:
+    """Every statistic has one sample for each worker's name, so that no tenth of the workers can set it."""
+
+    def __init__(self) -> None:
+        self._replies: dict[str, Reply] = {}
+        """Those of the last requests. Their order does not depend on when the collectors answer."""
+        self.push_latencies_s: dict[str, float] = {}
+        self._outcomes: dict[str, tuple[float, bool]] = {}
+        """When each collector's last collection ended, and whether it failed."""
+
+    def add_reply(self, name: str, reply: Reply) -> None:
+        self._replies.pop(name, None)
+        self._replies[name] = reply
+        if len(self._replies) > _SAMPLE_COUNT:
+            del self._replies[next(iter(self._replies))]
+
+    def get_usual_s(self, size_bytes: int, now: float) -> float:
+        """Return the time of `size_bytes` at the median rate of the last replies, finished or not."""
+        samples = [
+            (min(now, reply.ended_at) - reply.started_at) / reply.due_bytes
+            for reply in self._replies.values()
+            if 4 * reply.size_bytes >= min(size_bytes, _FRAME_BYTES)
+        ]
+        max_s_per_byte = _MAX_S_PER_BYTE * (len(samples) / _SAMPLE_COUNT) ** 2
+        return size_bytes * min(statistics.median_low(samples or [0.0]), max_s_per_byte)
+
+    def get_reply_deadline(self, reply: Reply, now: float) -> float:
+        """Return when the next payload of `reply` is due."""
+        timeout_s = _MIN_REPLY_TIMEOUT_S + _TIMEOUT_FACTOR * self.get_usual_s(reply.due_bytes, now)
+        return reply.started_at + timeout_s if reply.expected_sizes else math.inf
+
+    def get_push_timeout_s(self, transfer_s: float, now: float) -> float:
+        """All authors may push at once. `transfer_s` is the time of R parts on a collector's link."""
+        latency_s = statistics.median_low(self.push_latencies_s.values() or [_INITIAL_PUSH_LATENCY_S])
+        usual_s = transfer_s + latency_s + self.get_usual_s(_FRAME_BYTES, now)
+        return _MIN_PUSH_TIMEOUT_S + _TIMEOUT_FACTOR * usual_s
+
+    def get_open_timeout_s(self, transfer_s: float, now: float) -> float:
+        """It runs from the cell's first offer. An OpenCollection waits in the same queues as a Forward."""
+        return _MIN_REPLY_TIMEOUT_S + self.get_push_timeout_s(transfer_s, now)
+
+    def record_outcome(self, name: str, has_failed: bool, now: float) -> None:
+        self._outcomes[name] = now, has_failed
+
+    def is_collecting_failing(self, now: float) -> bool:
+        """Whether most collectors have just failed, as when workers cannot reach each other."""
+        outcomes = self._outcomes.items()
+        self._outcomes = {name: item for name, item in outcomes if now < item[0] + _OUTCOME_LIFETIME_S}
+        failure_count = sum(has_failed for _, has_failed in self._outcomes.values())
+        return failure_count >= _MIN_FAILURE_COUNT and 2 * failure_count > len(self._outcomes)
