@@ -21,6 +21,8 @@ from privmm.protocol.counters import Counters
 from privmm.protocol.messages import Offer
 from privmm.protocol.peer_messages import PeerEndpoint
 from privmm.scheduling.events import CollectionFailed
+from privmm.scheduling.history import WorkerHistory
+from privmm.scheduling.peer_roles import PeerRoles
 from privmm.testing.simulator.clock import Clock
 from privmm.worker.peers.author import Author
 from tests.coordinator.distribution import SHARING, Session, create_gate
@@ -245,3 +247,17 @@ def test_a_shard_collects_nothing_for_a_minute_once_most_collectors_have_failed(
         assert not timing.is_collecting_failing(0)
         timing.record_outcome(str(index), index >= 4, 0)
     assert timing.is_collecting_failing(59) and not timing.is_collecting_failing(61)
+
+
+def test_a_delaying_collector_is_chosen_last_until_the_others_have_caused_as_much_delay():
+    workers = [Mock(history=WorkerHistory()) for _ in range(10)]
+    histories = {str(index): worker.history for index, worker in enumerate(workers)}
+    roles = PeerRoles(Mock(histories=histories, iterate_workers=lambda _: workers), 0)
+    roles.find_peers, roles._is_slow = Mock(), lambda worker: False
+    roles.record_delays({"0/instance": 5.0})
+    for round_index in range(100):
+        is_last = roles._rank_collector(workers[0]) > max(map(roles._rank_collector, workers[1:]))
+        if not is_last:
+            break
+        roles.record_delays(dict.fromkeys(list(histories)[1:], 0.1))
+    assert 45 <= round_index <= 55

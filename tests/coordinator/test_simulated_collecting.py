@@ -214,6 +214,19 @@ def test_a_collector_cannot_trickle_its_result(fraction):
     assert cluster.clock.now < started_at + 15
 
 
+def test_a_shard_stops_collecting_once_most_of_its_collectors_have_failed(monkeypatch):
+    monkeypatch.setattr(PeerRoles, "record_late_collectors", Mock())  # A large fleet has many more to try.
+    cluster, opened = start_job("silent_peer", WORKER_COUNT), []
+    intercept_reports(cluster, cluster.workers, lambda *frame: opened.append(frame[0]) or [frame])
+    wait_for_cell(cluster, lambda cell: cell.pieces.accepted and not cell.collectors)
+    finish_job(cluster)
+    cluster.finish_times.clear()
+    opened.clear()
+    cluster.submit_jobs([SimulatedJob("a", "c", SHAPE)])
+    finish_job(cluster)
+    assert not opened
+
+
 def test_no_collector_is_late_when_the_link_becomes_slow_for_all():
     rates = (LinkRates(1e9, 1e9, math.inf),)
     cluster = SimulatedCluster(Settings(3, 1, 2 << 30, rates, "peers"), [PROFILE] * WORKER_COUNT)

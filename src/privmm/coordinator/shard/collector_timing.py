@@ -16,7 +16,8 @@ _MAX_S_PER_BYTE = 1e-5
 """Bounds what such a majority can cause. The bound is lower with fewer samples, where one is more likely."""
 _FRAME_BYTES = 1 << 20
 """Of a Result. A worker's other messages may wait behind one, and a much smaller reply is mostly latency."""
-_INITIAL_PUSH_LATENCY_S = 0.5
+_INITIAL_PUSH_LATENCY_S, _MAX_PUSH_LATENCY_S = 0.5, 4.0
+"""The collectors of one cell report most authors' samples, so without a bound they could compound them."""
 _OUTCOME_LIFETIME_S, _MIN_FAILURE_COUNT = 60.0, 4
 
 
@@ -73,7 +74,7 @@ class CollectorTiming:
     def get_push_timeout_s(self, transfer_s: float, now: float) -> float:
         """All authors may push at once. `transfer_s` is the time of R parts on a collector's link."""
         latency_s = statistics.median_low(self.push_latencies_s.values() or [_INITIAL_PUSH_LATENCY_S])
-        usual_s = transfer_s + latency_s + self.get_usual_s(_FRAME_BYTES, now)
+        usual_s = transfer_s + min(latency_s, _MAX_PUSH_LATENCY_S) + self.get_usual_s(_FRAME_BYTES, now)
         return _MIN_PUSH_TIMEOUT_S + _TIMEOUT_FACTOR * usual_s
 
     def get_open_timeout_s(self, transfer_s: float, now: float) -> float:
