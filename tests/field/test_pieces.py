@@ -24,11 +24,11 @@ def test_forms_match_the_reference(shape, is_worst_case):
         u[:] = v[:] = matrix[:] = np.array(PRIMES)[:, None, None] // 2
     expected = (multiply_reference(u, matrix).astype(np.int64) * v).sum(axis=2)
     forms, packed = BilinearForms(u, v), pack_matrix(matrix)
-    assert forms.test_values(packed, expected)
+    assert not forms.compute_errors(packed, expected).any()
     for index in np.ndindex(expected.shape):
         changed = expected.copy()
         changed[index] += 1
-        assert not forms.test_values(packed, changed)
+        assert forms.compute_errors(packed, changed).any()
 
 
 @pytest.mark.parametrize(

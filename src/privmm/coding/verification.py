@@ -162,7 +162,7 @@ class StripeVerifier:
 
     def check_packed_piece(self, point: int, packed: Buffer) -> bool:
         """Test an untrusted piece in its 12-bit wire form: its length, its range and Freivalds' test."""
-        return self._forms.test_values(packed, self._get_expected_values(point))
+        return not np.count_nonzero(self._forms.compute_errors(packed, self._get_expected_values(point)))
 
     def check_part(self, point: int, prime_index: int, part: Bytes) -> bool:
         """Like `check_packed_piece`, for one prime's residues."""

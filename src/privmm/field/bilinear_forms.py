@@ -117,10 +117,6 @@ class BilinearForms:
         self._packed_size = get_packed_size(u.shape[2] * v.shape[2])
         self._arguments = get_address(self._u), get_address(self._v), self._v.shape[2], *u.shape, v.shape[2]
 
-    def test_values(self, packed: Buffer, expected: NDArray[np.int64]) -> bool:
-        """Return whether the untrusted `packed` is a valid matrix whose forms are `expected` (p, forms)."""
-        return not np.count_nonzero(self.compute_errors(packed, expected))
-
     def compute_errors(self, packed: Buffer, expected: NDArray[np.int64]) -> NDArray[np.int64]:
         """Return the forms less `expected`, from 0 to the prime less 1, or -1 where `packed` is invalid."""
         if expected.dtype != np.int64 or expected.shape != self._u.shape[:2]:

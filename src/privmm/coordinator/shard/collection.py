@@ -147,12 +147,12 @@ class CollectedCell:
     def confirm_collection(self, collector: CollectorRecord, has_memory: bool) -> None:
         if collector.is_open:
             return
+        self.delays_s[collector.session.key] += max(0.0, self._table.get_time() - self._first_offer_at)
         if not has_memory:  # That is no fault: the scheduler reserves no memory on spares.
             self._candidate_keys = [key for key in self._candidate_keys if key != collector.session.key]
             self.open_collections()
             return
         collector.is_open = True
-        self.delays_s[collector.session.key] += max(0.0, self._table.get_time() - self._first_offer_at)
         for author in list(self._pending.values()):
             self._forward_piece(author)
 

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping
-from typing import Any, Protocol
+from typing import TYPE_CHECKING, Any, Protocol
 
 import msgspec
 
@@ -16,10 +16,12 @@ from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.privacy_gate import CertifiedSession, PrivacyGate
 from privmm.protocol import collecting_messages as messages
 from privmm.protocol.commands import Message, OpenCell
-from privmm.protocol.messages import Offer
 from privmm.protocol.specs import Run
 from privmm.scheduling import events
 from privmm.scheduling.tuning import MALICIOUS_FRACTION, REPORT_QUORUM_FACTOR
+
+if TYPE_CHECKING:
+    from privmm.coordinator.shard.piece_receiver_state import PieceReceiverState
 
 _WINDOW_CELL_COUNT, _WINDOW_BYTES = 2, 64 << 20
 """Results that are requested and unchecked stop at the later of these. A liar spoils no others."""
@@ -32,7 +34,7 @@ class CollectingSession(CertifiedSession, Protocol):
     def send_message(self, message: msgspec.Struct) -> None: ...
 
 
-class CollectionActions(Protocol):
+class PieceReceiverActions(Protocol):
     def get_time(self) -> float: ...
 
     def get_wall_time(self) -> float: ...
@@ -41,6 +43,11 @@ class CollectionActions(Protocol):
 
     def send_event(self, message: Message) -> None:
         """Send to the scheduler."""
+
+    def send_grant(self, worker_key: str, cell_id: int) -> bool:
+        """Return whether the worker is still connected."""
+
+    def accept_piece(self, worker_key: str) -> None: ...
 
     def reject_piece(self, run: Run, name: str, size_bytes: int, fault: str) -> None:
         """Exclude the worker `name`. `fault` completes the phrase "a piece that it returned"."""
@@ -59,21 +66,11 @@ class CollectionActions(Protocol):
         """Return whether a padded part is correct, or None if it lacks the hash that `author` reported."""
 
 
-class DirectReceiver(Protocol):
-    def grant_piece(self, worker_key: str, offer: Offer) -> None: ...
-
-    def report_push(self, cell_id: int, worker_key: str, is_pushing: bool) -> None: ...
-
-    def withdraw_pieces(self, cell_id: int, worker_keys: list[str]) -> None: ...
-
-    def note_backlog(self, cell_id: int) -> None: ...
-
-
 class CollectionTable:
     def __init__(
         self,
-        actions: CollectionActions,
-        receiver: DirectReceiver,
+        actions: PieceReceiverActions,
+        receiver: "PieceReceiverState",
         sessions: Mapping[str, CollectingSession],
         directory: PeerDirectory,
     ) -> None:

@@ -7,10 +7,9 @@ import functools
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import Protocol
 
 from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
-from privmm.coordinator.shard.collection_table import CollectingSession, CollectionActions, CollectionTable
+from privmm.coordinator.shard.collection_table import CollectingSession, CollectionTable, PieceReceiverActions
 from privmm.coordinator.shard.grants import GrantWindow
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.protocol.messages import Offer
@@ -28,13 +27,6 @@ class _Verdicts:
     accepted_keys: list[str] = field(default_factory=list)
     duplicate_keys: list[str] = field(default_factory=list)
     push_states: dict[str, bool] = field(default_factory=dict)
-
-
-class PieceReceiverActions(CollectionActions, Protocol):
-    def send_grant(self, worker_key: str, cell_id: int) -> bool:
-        """Return whether the worker is still connected."""
-
-    def accept_piece(self, worker_key: str) -> None: ...
 
 
 class PieceReceiverState:
