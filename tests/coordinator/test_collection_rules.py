@@ -255,9 +255,8 @@ def test_a_delaying_collector_is_chosen_last_until_the_others_have_caused_as_muc
     roles = PeerRoles(Mock(histories=histories, iterate_workers=lambda _: workers), 0)
     roles.find_peers, roles._is_slow = Mock(), lambda worker: False
     roles.record_delays({"0/instance": 5.0})
-    for round_index in range(100):
-        is_last = roles._rank_collector(workers[0]) > max(map(roles._rank_collector, workers[1:]))
-        if not is_last:
-            break
+    last_count = 0
+    for _ in range(100):
+        last_count += roles._rank_collector(workers[0]) > max(map(roles._rank_collector, workers[1:]))
         roles.record_delays(dict.fromkeys(list(histories)[1:], 0.1))
-    assert 45 <= round_index <= 55
+    assert 45 <= last_count <= 55

@@ -1,4 +1,4 @@
-"""Promise 5, simulated, with a slowed half and a tenth of collectors that answer just before each deadline."""
+"""Promise 5, simulated, with a slowed half and a tenth of collectors that answer just in time."""
 
 import pytest
 
