@@ -47,7 +47,7 @@ def delay_answers(cluster, network):
     send, queues = network.send_to_shard, collections.defaultdict(collections.deque)
 
     def send_if_due(shard, queue):
-        message, payload = queue[0]
+        message, _ = queue[0]
         table = cluster.shards[shard].piece_receiver.state.collections
         if is_due := get_remaining_s(table, message) < MARGINS_S[type(message)]:
             send(shard, *queue.popleft())
