@@ -19,6 +19,7 @@ from privmm.coordinator.telemetry import count_peers, is_fleet_local
 from privmm.errors import PrivmmError
 from privmm.machine import count_cores
 from privmm.metadata.access_records import get_policy
+from privmm.metadata.fleet_records import count_launchable_workers
 from privmm.metadata.link_records import add_link_rates
 from privmm.metadata.path_records import get_data_path
 from privmm.metadata.records import ExclusionRecord, JobRecord, MatrixRecord, Plan, SharingSetRecord
@@ -65,6 +66,7 @@ class JobPlanner:
         self._responsive_sizes: list[int] = []
         """The memory of the largest worker at each point."""
         self._resized_at = -math.inf
+        self._is_fleet_starting = True
 
     def set_fleet(self, report: FleetReport) -> None:
         workers = [worker for worker in report.workers if worker.is_usable]
@@ -80,6 +82,14 @@ class JobPlanner:
         if len(self._usable_sizes) != self.usable_count:
             self._resized_at = time.monotonic()
         self.usable_count, self.responsive_count = len(self._usable_sizes), len(self._responsive_sizes)
+        self._is_fleet_starting |= not self.usable_count
+
+    def _defer_while_fleet_starts(self, job: JobRecord) -> None:
+        """A plan for a controller's first workers would have a small code, and shut out the later ones."""
+        is_incomplete = self.usable_count < _MIN_ELIGIBLE_FRACTION * count_launchable_workers(self._catalog)
+        self._is_fleet_starting &= is_incomplete and time.monotonic() < self._resized_at + SETTLE_TIMEOUT_S
+        if self._is_fleet_starting and time.time() < (job.submitted_at + job.deadline_at) / 2:
+            raise PlanDeferredError("the fleet is starting")
 
     def summarize_fleet(self, max_worker_count: int | None = None) -> FleetSummary:
         report, excluded_count = self._report, len(self._catalog.get_all(ExclusionRecord))
@@ -183,6 +193,7 @@ class JobPlanner:
 
         `may_wait` is whether the job may still wait for the fleet to settle.
         """
+        self._defer_while_fleet_starts(job)
         now, (left, right), policy = time.time(), self._get_inputs(job), get_policy(self._catalog)
         sets, batch = self._list_usable_sets(job, unsaved_sets), self._get_batch_key(job)
         problem = self._build_problem(job, sets, has_reported_block)._replace(
