@@ -1,12 +1,13 @@
 """Process-level set-up that every node shares."""
 
 import asyncio
+import contextlib
 import ctypes
 import logging
 import signal
 import traceback
-from collections.abc import Callable, Coroutine
-from typing import Any
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from typing import Any, TypeVar
 
 import msgspec
 import uvloop
@@ -19,6 +20,7 @@ HEAP_ENVIRONMENT = {
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",  # The heap uses transparent huge pages.
 }
 _PR_SET_PDEATHSIG = 1
+_T = TypeVar("_T")
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _STANDARD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 
@@ -36,9 +38,7 @@ class _JsonFormatter(logging.Formatter):
             fields |= {"event": "library_message", "message": fields["event"]}
         if record.exc_info:
             fields["exception"] = self.formatException(record.exc_info)
-            if record.name.startswith(
-                "aiohttp"
-            ):  # Its exceptions can quote a request's path, headers or body.
+            if record.name.startswith("aiohttp"):  # Its exceptions can quote a request's path or content.
                 error_type, _, trace = record.exc_info
                 fields["exception"] = "".join(
                     [*traceback.format_tb(trace), getattr(error_type, "__name__", "")]
@@ -86,17 +86,37 @@ def run_service(serve: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> 
     uvloop.run(run())
 
 
+async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    tasks = list(tasks)
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
+@contextlib.asynccontextmanager
+async def start_tasks(*coroutines: Coroutine[Any, Any, _T]) -> AsyncIterator[list[asyncio.Task[_T]]]:
+    """Cancel the tasks at the end of the block. Unlike in a TaskGroup, a failure affects no other task."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        yield tasks
+    finally:
+        await cancel_tasks(tasks)
+
+
 async def run_until_stopped(stop: asyncio.Event, *coroutines: Coroutine[Any, Any, Any]) -> None:
     """Run `coroutines` until one ends or `stop` is set, cancel the others, and raise any failure."""
-    tasks = [asyncio.create_task(coroutine) for coroutine in (stop.wait(), *coroutines)]
-    try:
+    async with start_tasks(stop.wait(), *coroutines) as tasks:
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
     for task in done:
         task.result()
+
+
+async def wait_until_set(event: asyncio.Event, timeout_s: float) -> bool:
+    """Return whether `event` is set within `timeout_s`. asyncio.wait_for could swallow a cancellation."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await event.wait()
+    return event.is_set()
 
 
 async def wait_for_event(event: asyncio.Event, timeout_s: float | None) -> None:

@@ -207,3 +207,18 @@ async def test_lagging_members_and_failovers_under_load_raise_no_alarm(tmp_path)
         for catalog in catalogs:
             await catalog.synchronize()
             assert set(catalog.get_all(RevocationRecord)) == names
+
+
+async def test_first_snapshot_survives_a_compaction_of_its_revision(etcd, monkeypatch):
+    async with open_external_store(etcd) as store:
+        await store.transact({}, [Write("data/first", b"1")])
+        check_members = store.lost_writes.check_members
+
+        async def compact_history():
+            monkeypatch.setattr(store.lost_writes, "check_members", check_members)
+            revision = await store.transact({}, [Write("data/second", b"2")])
+            await store._router.post_once("kv/compaction", {"revision": revision, "physical": True}, Reply)
+
+        monkeypatch.setattr(store.lost_writes, "check_members", compact_history)
+        entries, _ = await store.read_all()
+        assert {"data/first", "data/second"} <= {entry.key for entry in entries}

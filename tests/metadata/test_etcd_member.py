@@ -11,7 +11,8 @@ import pytest
 
 from privmm.deploy.etcd import directory as etcd_directory
 from privmm.deploy.etcd.log import read_log
-from privmm.deploy.etcd.member import find_etcd, force_recovery
+from privmm.deploy.etcd.recovery import force_recovery
+from privmm.deploy.etcd.versions import find_etcd
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Reply
 from privmm.metadata.etcd.router import PROBE_READ

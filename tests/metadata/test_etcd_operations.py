@@ -10,8 +10,9 @@ import msgspec
 import pytest
 
 from privmm.deploy.etcd.directory import MemberDirectory, get_client_url
-from privmm.deploy.etcd.member import HostedMember, JoinGate, force_recovery
+from privmm.deploy.etcd.member import HostedMember, JoinGate
 from privmm.deploy.etcd.reconfiguration import Reconfigurator
+from privmm.deploy.etcd.recovery import force_recovery
 from privmm.errors import InvalidInputError, PrivmmError
 from privmm.metadata.etcd.gateway import EtcdError, Member, Reply
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord, RevocationRecord

@@ -197,7 +197,7 @@ def recover_coordinator(config: Path, data_directory: Path | None) -> None:
 
     Run it on one surviving coordinator's machine, with the settings of `privmm coordinator run`.
     """
-    from privmm.deploy.etcd.member import force_recovery
+    from privmm.deploy.etcd.recovery import force_recovery
 
     force_recovery(load_node_config(config, "coordinator", CoordinatorConfig, data_directory=data_directory))
     print_line(

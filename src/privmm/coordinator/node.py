@@ -24,7 +24,7 @@ from privmm.coordinator.control.membership.erasure import (
 from privmm.coordinator.control.membership.evacuation import Evacuator
 from privmm.coordinator.control.membership.registration import Membership, check_name_is_unique
 from privmm.coordinator.control.membership.resignation import resign_without_store
-from privmm.coordinator.control.supervisor import Supervisor, retry_until_available
+from privmm.coordinator.control.supervisor import Supervisor
 from privmm.coordinator.serving import serve_application
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import ErasureRecord
@@ -32,7 +32,7 @@ from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.access import check_anonymous_access
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.migration import add_checksums
-from privmm.metadata.store import MetadataStore
+from privmm.metadata.store import MetadataStore, retry_until_available
 from privmm.runtime import run_until_stopped
 
 _ETCD_CHECK_INTERVAL_S = 300.0

@@ -221,11 +221,4 @@ def _create_write(key: str, record: Record | None, lease_id: int) -> Write:
 
 def get_record_types() -> dict[str, type[Record]]:
     """Return the imported record types, by prefix."""
-    return {record_type.PREFIX: record_type for record_type in _find_record_types(Record)}
-
-
-def _find_record_types(base: type[Record]) -> Iterator[type[Record]]:
-    for subclass in base.__subclasses__():
-        if "PREFIX" in vars(subclass):
-            yield subclass
-        yield from _find_record_types(subclass)
+    return {record_type.PREFIX: record_type for record_type in Record.__subclasses__()}

@@ -3,10 +3,15 @@
 Any method raises ClusterUnavailableError, with the cause, when the store has no quorum or cannot write.
 """
 
-from collections.abc import AsyncIterator, Mapping, Sequence
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
+from privmm.errors import ClusterUnavailableError
+
 MAX_TRANSACTION_OPERATIONS = 128
+_logger = logging.getLogger(__name__)
 
 
 class Entry(NamedTuple):
@@ -68,3 +73,14 @@ class MetadataStore(Protocol):
     async def revoke_lease(self, lease_id: int) -> None: ...
 
     async def close(self) -> None: ...
+
+
+async def retry_until_available(
+    step: Callable[[], Awaitable[None]], log_event: str = "metadata_unavailable", delay_s: float = 0.5
+) -> None:
+    while True:
+        try:
+            return await step()
+        except ClusterUnavailableError as error:
+            _logger.warning(log_event, extra={"error": str(error)})
+            await asyncio.sleep(delay_s)

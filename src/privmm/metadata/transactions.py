@@ -56,8 +56,8 @@ async def run_transaction(
         except InvalidInputError as error:
             transaction.writes, refusal = {}, error
         has_writes = bool(transaction.writes)
-        if attempt is not None:
-            refusal = _fence_other_attempts(transaction, attempt, refusal is not None) or refusal
+        if attempt is not None and claim_outcome(transaction, attempt, refusal is not None) and has_writes:
+            transaction.writes, refusal = {}, ConflictError(ANSWERED_MESSAGE)
         if not is_synchronized and (refusal or not has_writes):
             await catalog.synchronize()
         elif not transaction.writes or await catalog.transact(transaction.expected, transaction.writes):
@@ -76,20 +76,19 @@ async def delete_records(catalog: Catalog, keys: Iterable[RecordKey]) -> bool:
     return is_complete
 
 
-def check_horizon(transaction: Transaction, attempt: Attempt) -> None:
-    """Refuse an attempt whose RequestRecord may have been deleted."""
+def read_outcome(transaction: Transaction, attempt: Attempt) -> RequestRecord | None:
+    """Return the record of the attempt that was answered. Refuse a request whose record may be deleted."""
+    if outcome := transaction.get(RequestRecord, attempt.request_id):
+        return outcome
     horizon = transaction.get(HorizonRecord, HORIZON_NAME)
     if horizon is not None and attempt.expires_at <= horizon.expired_at:
         raise ClusterUnavailableError(EXPIRED_MESSAGE)
-
-
-def _fence_other_attempts(
-    transaction: Transaction, attempt: Attempt, is_refused: bool
-) -> ConflictError | None:
-    """Record `attempt` if it is the first of its request. Otherwise drop its writes, and return a refusal."""
-    if transaction.get(RequestRecord, attempt.request_id) is not None:
-        writes, transaction.writes = transaction.writes, {}
-        return ConflictError(ANSWERED_MESSAGE) if writes else None
-    check_horizon(transaction, attempt)
-    transaction.put(attempt.request_id, RequestRecord(expires_at=attempt.expires_at, is_refused=is_refused))
     return None
+
+
+def claim_outcome(transaction: Transaction, attempt: Attempt, is_refused: bool) -> RequestRecord | None:
+    """Like `read_outcome`, but record `attempt` if it is the first of its request."""
+    if (outcome := read_outcome(transaction, attempt)) is None:
+        record = RequestRecord(expires_at=attempt.expires_at, is_refused=is_refused)
+        transaction.put(attempt.request_id, record)
+    return outcome

@@ -1,6 +1,5 @@
 """Assembly of the routes, authorization, error replies and background tasks."""
 
-import asyncio
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import Any
@@ -12,7 +11,6 @@ from privmm.coordinator.api import (
     backups,
     credentials,
     enrollment,
-    epochs,
     jobs,
     matrices,
     npy_streams,
@@ -36,6 +34,7 @@ from privmm.metadata.transactions import ConflictError
 from privmm.protocol.access_versions import ACCESS_VERSION_HEADER
 from privmm.protocol.api import MAX_REQUEST_BYTES
 from privmm.protocol.authorization import IDENTITY_KEY, AccessGuard, RequiredRole
+from privmm.runtime import start_tasks
 
 JOBS_KEY = web.AppKey("jobs", JobLookup)
 _STATUS_BY_ERROR = (
@@ -64,7 +63,6 @@ ROUTES = RouteTable(
         provisioning,
         backups,
         retirements,
-        epochs,
         metrics,
     )
     for route in module.routes
@@ -104,17 +102,9 @@ def create_api_application(context: Context) -> web.Application:
         return response
 
     async def run_background_tasks(application: web.Application) -> AsyncIterator[None]:
-        coroutines = (
-            run_housekeeping(api),
-            api.access_state.run(),
-            api.workload.run(),
-            event_log.run(),
-        )
-        tasks = list(map(asyncio.create_task, coroutines))
-        yield
-        for task in tasks:
-            task.cancel()
-        await asyncio.wait(tasks)
+        services = (run_housekeeping(api), api.access_state.run(), api.workload.run(), event_log.run())
+        async with start_tasks(*services):
+            yield
 
     async def end_long_polls(application: web.Application) -> None:
         api.jobs.release_waiters()

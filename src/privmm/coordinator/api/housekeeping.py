@@ -5,7 +5,8 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from typing import Any
 
 import msgspec
 
@@ -192,15 +193,9 @@ def _find_lapsed_records(catalog: Catalog, cutoff: float) -> Iterator[RecordKey]
     for serial, record in catalog.get_all(RevokedIdentityRecord).items():
         if record.revocation.has_lapsed(cutoff):
             yield from ((RevocationRecord, serial), (RevokedIdentityRecord, serial))
-    for name, join in catalog.get_all(JoinRecord).items():
-        if join.expires_at < cutoff:
-            yield JoinRecord, name
     for name, worker in catalog.get_all(ProvisionedWorkerRecord).items():
         if worker.lapses_at < cutoff:
             yield ProvisionedWorkerRecord, name
-    for name, hold in catalog.get_all(HoldRecord).items():
-        if hold.expires_at < cutoff:
-            yield HoldRecord, name
-    for name, renewal in catalog.get_all(RenewalRecord).items():
-        if renewal.expires_at < cutoff:
-            yield RenewalRecord, name
+    for record_type in (JoinRecord, HoldRecord, RenewalRecord):
+        records: Mapping[str, Any] = catalog.get_all(record_type)
+        yield from ((record_type, name) for name, item in records.items() if item.expires_at < cutoff)

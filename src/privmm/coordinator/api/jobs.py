@@ -43,6 +43,11 @@ def require_job(transaction: Transaction, job_id: str, query: RunQuery) -> JobRe
     raise NotFoundError(f"job {job_id!r} does not exist: it was never submitted, was deleted or has expired")
 
 
+async def _read_job(call: Call, job_id: str, query: RunQuery) -> JobRecord:
+    await call.api.catalog.synchronize()
+    return require_job(Transaction(call.api.catalog), job_id, query)
+
+
 def _end_unfinished_job(
     transaction: Transaction, job: JobRecord, state: JobState, uncommitted: Sequence[Counters | None]
 ) -> JobRecord:
@@ -76,14 +81,13 @@ def describe_job(catalog: Catalog, job: JobRecord, reports: Sequence[NodeReport]
     )
     delivered_row_count = sum(item.delivered_rows.get(job.run_id, 0) for item in telemetries)
     causes = (item.delay_causes.get(job.run_id) for item in telemetries if not job.is_terminal)
+    code = job.plan.layout.code if job.plan else None
     return JobStatus(
         **msgspec.structs.asdict(project_record(job, JobInfo)),
         **msgspec.structs.asdict(counters),
         progress=job_records.compute_progress(catalog, job, delivered_row_count),
         delay_cause=next(filter(None, causes), None),
-        collusion_threshold=max(job.plan.layout.code.a_mask_count, job.plan.layout.code.b_mask_count)
-        if job.plan
-        else None,
+        collusion_threshold=max(code.a_mask_count, code.b_mask_count) if code else None,
         plan=_describe_plan(catalog, job.plan) if job.plan else None,
     )
 
@@ -127,8 +131,7 @@ async def list_jobs(call: Call) -> list[JobInfo]:
 @routes.add("GET", "/v1/jobs/{job_id}")
 async def get_job(call: Call, job_id: str, query: RunQuery) -> JobInfo:
     """Describe a job."""
-    await call.api.catalog.synchronize()
-    return project_record(require_job(Transaction(call.api.catalog), job_id, query), JobInfo)
+    return project_record(await _read_job(call, job_id, query), JobInfo)
 
 
 @routes.add("GET", "/v1/jobs/{job_id}/status")
@@ -138,8 +141,7 @@ async def get_job_status(call: Call, job_id: str, query: RunQuery) -> JobStatus:
     job = catalog.get(JobRecord, job_id)
     # A batch asks once for each finished job, and must not wait for the other coordinators each time.
     reports = [] if job and job.batch_id and job.is_terminal else await gather_reports(call.api.context)
-    await catalog.synchronize()
-    job = require_job(Transaction(catalog), job_id, query)
+    job = await _read_job(call, job_id, query)
     status = describe_job(catalog, job, reports)
     for report in reports:
         await _store_checkpoint(catalog, job, report.telemetry.uncommitted.get(job.run_id))
@@ -182,9 +184,7 @@ async def wait_for_jobs(call: Call, body: WaitRequest) -> ManifestWaitReply:
 @routes.add("GET", "/v1/jobs/{job_id}/manifest")
 async def get_result_manifest(call: Call, job_id: str, query: RunQuery) -> Manifest:
     """List the chunks of a succeeded job's product."""
-    catalog = call.api.catalog
-    await catalog.synchronize()
-    return await create_result_manifest(call, require_job(Transaction(catalog), job_id, query))
+    return await create_result_manifest(call, await _read_job(call, job_id, query))
 
 
 @routes.add("POST", "/v1/jobs/{job_id}/cancel")
@@ -205,9 +205,7 @@ async def cancel_job(call: Call, job_id: str, query: RunQuery) -> JobInfo:
 @routes.add("GET", "/v1/jobs/{job_id}/labels")
 async def get_label_manifest(call: Call, job_id: str, query: RunQuery) -> Manifest:
     """List the chunks of a job's labels alone, which a consumer needs before the job has ended."""
-    catalog = call.api.catalog
-    await catalog.synchronize()
-    return await _create_manifest(call, require_job(Transaction(catalog), job_id, query), ())
+    return await _create_manifest(call, await _read_job(call, job_id, query), ())
 
 
 @routes.add("POST", "/v1/jobs/{job_id}/acknowledge")

@@ -1,4 +1,4 @@
-"""Workers, certificates and coordinators: what an operator inspects and changes."""
+"""Workers, uploads and coordinators: what an operator or another coordinator inspects and changes."""
 
 import asyncio
 import time
@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from functools import partial
 from operator import attrgetter
 
+import msgspec
 from msgspec.structs import replace
 
 from privmm.coordinator.api.matrices import get_coordinators
@@ -16,6 +17,8 @@ from privmm.coordinator.api.monitoring.cluster_status import (
 )
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.control.access import exclusions
+from privmm.coordinator.control.membership.registration import find_leader
+from privmm.coordinator.control.membership.resignation import EPOCH_PATH
 from privmm.coordinator.reports import NodeReport, gather_worker_reports
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import get_exclusion_id
@@ -179,3 +182,22 @@ async def list_uploads(call: Call) -> list[UploadInfo]:
     await call.api.catalog.synchronize()
     uploads = sorted(call.api.catalog.get_all(UploadRecord).items(), key=lambda item: item[1].expires_at)
     return [UploadInfo(matrix_id=name, expires_at=record.expires_at) for name, record in uploads]
+
+
+class EpochQuery(msgspec.Struct, frozen=True):
+    epoch: int
+
+
+@routes.add("GET", EPOCH_PATH)
+async def get_epoch(call: Call) -> int:
+    """Return the leader's epoch, after a full-size write and a linearizable read."""
+    await call.api.catalog.store.probe_write()
+    await call.api.catalog.synchronize()
+    return find_leader(call.api.catalog)[1]
+
+
+@routes.add("DELETE", EPOCH_PATH, role="coordinator")
+async def end_epoch(call: Call, query: EpochQuery) -> int:
+    """End the registration with this revision unless it has ended, and return the current epoch."""
+    await call.api.context.membership.end_epoch(query.epoch)
+    return find_leader(call.api.catalog)[1]

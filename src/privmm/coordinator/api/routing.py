@@ -21,15 +21,15 @@ from privmm.coordinator.control.access.revocations import AccessStateWriter
 from privmm.coordinator.control.access.versions import VersionChecker
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_records import LOST_ACCESS_MESSAGE, has_lost_access_changes
+from privmm.metadata.attempts import Attempt
 from privmm.metadata.backup_records import RESTORE_NAME, RestoreRecord, is_restoring
-from privmm.metadata.records import RequestRecord, RevocationRecord
+from privmm.metadata.records import RevocationRecord
 from privmm.metadata.transactions import (
     ANSWERED_MESSAGE,
-    Attempt,
     ConflictError,
     ResultT,
     Transaction,
-    check_horizon,
+    read_outcome,
     run_transaction,
 )
 from privmm.protocol.api import MAX_LARGE_CHECK_COUNT, REQUEST_ID_HEADER, check_name
@@ -168,13 +168,10 @@ class Call:
         attempt = self.get_attempt()
 
         def build_step(build: Callable[[Transaction], None], transaction: Transaction) -> None:
-            if attempt and (outcome := transaction.get(RequestRecord, attempt.request_id)):
-                if outcome.is_refused:
-                    raise ConflictError(ANSWERED_MESSAGE)
-                return
-            if attempt:
-                check_horizon(transaction, attempt)
-            build(transaction)
+            if not (outcome := attempt and read_outcome(transaction, attempt)):
+                build(transaction)
+            elif outcome.is_refused:
+                raise ConflictError(ANSWERED_MESSAGE)
 
         for build in builds:
             await run_transaction(self.api.catalog, partial(build_step, build))
@@ -189,10 +186,10 @@ class Route:
     path: str
     handler: Callable[..., Awaitable[Any]]
     types: dict[str, Any]
-    request_media_type: str
-    reply_media_type: str
     role: RequiredRole
-    compares_admission: bool
+    request_media_type: str = JSON
+    reply_media_type: str = JSON
+    compares_admission: bool = False
     """Whether the handler calls `compare_admission` itself, which spares it a read of the store."""
 
     @property
@@ -245,22 +242,13 @@ def _raise_refusal(error: InvalidInputError, transaction: Transaction) -> None:
 
 class RouteTable(list[Route]):
     def add(
-        self,
-        method: str,
-        path: str,
-        *,
-        role: RequiredRole | None = None,
-        request_media_type: str = JSON,
-        reply_media_type: str = JSON,
-        compares_admission: bool = False,
+        self, method: str, path: str, *, role: RequiredRole | None = None, **fields: Any
     ) -> Callable[[HandlerT], HandlerT]:
         """`role` is by default "analyst" for matrices, uploads, jobs and batches, and else "operator"."""
         required_role = role or ("analyst" if DATA_PATH_PATTERN.match(path) else "operator")
 
         def register_handler(handler: HandlerT) -> HandlerT:
-            types = get_type_hints(handler)
-            media_types = request_media_type, reply_media_type
-            self.append(Route(method, path, handler, types, *media_types, required_role, compares_admission))
+            self.append(Route(method, path, handler, get_type_hints(handler), required_role, **fields))
             return handler
 
         return register_handler

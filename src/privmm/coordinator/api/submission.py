@@ -24,16 +24,16 @@ from privmm.coordinator.api.rounding import (
     compute_max_magnitude,
 )
 from privmm.coordinator.api.routing import Call, RouteTable, project_record
-from privmm.coordinator.api.submission_outcome import adopt_job, check_unanswered, record_outcome
+from privmm.coordinator.api.submission_outcome import adopt_job, record_outcome
 from privmm.errors import ClusterUnavailableError, InvalidInputError
-from privmm.metadata.attempts import create_request_id
+from privmm.metadata.attempts import Attempt, create_request_id
 from privmm.metadata.records import JobRecord, MatrixNameRecord, MatrixRecord, RequestRecord, Scaling
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import (
     ANSWERED_MESSAGE,
-    Attempt,
     ConflictError,
     Transaction,
+    read_outcome,
     run_transaction,
 )
 from privmm.protocol.api import (
@@ -92,11 +92,8 @@ def _check_pair(a: MatrixRecord, b: MatrixRecord) -> None:
     check_inner_dimension(a.shape[1], b.shape[0])
     check_product_size((a.shape[0], b.shape[1]))
     a_scaling, b_scaling = a.scaling or Scaling("rows", ""), b.scaling or Scaling("columns", "")
-    if (a_scaling.axis, b_scaling.axis, a_scaling.feature_scale_id) != (
-        "rows",
-        "columns",
-        b_scaling.feature_scale_id,
-    ):
+    has_matching_axes = (a_scaling.axis, b_scaling.axis) == ("rows", "columns")
+    if not has_matching_axes or a_scaling.feature_scale_id != b_scaling.feature_scale_id:
         raise InvalidInputError(
             f"{a.name!r} and {b.name!r} were not scaled for each other: upload them again"
         )
@@ -125,20 +122,22 @@ class _Submission:
         return [self._build_job(transaction, job_id, specification) for job_id, specification in batch]
 
     async def check_jobs(self, specifications: Sequence[NamedSpecification]) -> None:
+        try:
+            await self._check_in_mirror(specifications)
+        except InvalidInputError:
+            await self._call.api.catalog.synchronize()
+            await self._check_in_mirror(specifications)
+
+    async def _check_in_mirror(self, specifications: Sequence[NamedSpecification]) -> None:
         check_job_limits(self._call.api, [job_id for job_id, _ in specifications])
         transaction, self._matrix_ids = Transaction(self._call.api.catalog), {}
         self._verdicts = None
         all_jobs = self.build_jobs(specifications, transaction)
         jobs = [job for job in transaction.writes.values() if isinstance(job, JobRecord)]
         pairs = [self._get_pair(transaction, job) for job in jobs]
-        chunks, specifications_by_id = self._call.api.context.chunks, dict(specifications)
-        await check_labels(
-            chunks,
-            [
-                (*pair, specifications_by_id[job.id].match_by_position)
-                for job, pair in zip(jobs, pairs, strict=True)
-            ],
-        )
+        flags = {job_id: specification.match_by_position for job_id, specification in specifications}
+        labelled_pairs = [(*pair, flags[job.id]) for job, pair in zip(jobs, pairs, strict=True)]
+        await check_labels(self._call.api.context.chunks, labelled_pairs)
         self._checked_inputs = {job.id: (job.a_id, job.b_id) for job in jobs}
         pairs += self._list_resubmitted_pairs(transaction, all_jobs)
         # Matrices are immutable, so the check that confirms a refusal does not read them again.
@@ -171,27 +170,19 @@ class _Submission:
 
     async def _compute_verdicts(self, pairs: Sequence[MatrixPair]) -> dict[tuple[str, str], Verdict]:
         api, max_time_s = self._call.api, self._body.max_scan_time_s
-        short_time_s = _LONG_SCAN_TIME_S if max_time_s is None else min(max_time_s, _LONG_SCAN_TIME_S)
-        try:
-            verdicts = await self._check_rounding(pairs, api.rounding_limiter, short_time_s)
-        except LongScanError:
-            if short_time_s == max_time_s:
-                raise
-            verdicts = None  # Within this clause, the traceback holds the samples.
-        if verdicts is None:
-            verdicts = await self._check_rounding(pairs, api.scan_limiter, max_time_s)
-        return verdicts
 
-    async def _check_rounding(
-        self, pairs: Sequence[MatrixPair], limiter: FrameLimiter, max_scan_time_s: float | None
-    ) -> dict[tuple[str, str], Verdict]:
-        return await check_rounding(
-            self._call.api.context.chunks,
-            pairs,
-            self._body.tolerance,
-            partial(self._reserve_memory, limiter),
-            ScanBudget(max_scan_time_s, self._check_connection),
-        )
+        async def check_pairs(limiter: FrameLimiter, time_s: float | None) -> dict[tuple[str, str], Verdict]:
+            reserve, budget = (
+                partial(self._reserve_memory, limiter),
+                ScanBudget(time_s, self._check_connection),
+            )
+            return await check_rounding(api.context.chunks, pairs, self._body.tolerance, reserve, budget)
+
+        if max_time_s is not None and max_time_s <= _LONG_SCAN_TIME_S:
+            return await check_pairs(api.rounding_limiter, max_time_s)
+        with suppress(LongScanError):  # Within an except clause, the traceback would hold the samples.
+            return await check_pairs(api.rounding_limiter, _LONG_SCAN_TIME_S)
+        return await check_pairs(api.scan_limiter, max_time_s)
 
     @asynccontextmanager
     async def _reserve_memory(self, limiter: FrameLimiter, entry_count: int) -> AsyncIterator[None]:
@@ -304,23 +295,13 @@ def _split_batches(specifications: Sequence[NamedSpecification]) -> Iterator[lis
     yield batch
 
 
-async def _check_submission(
-    call: Call, submission: _Submission, specifications: Sequence[NamedSpecification]
-) -> None:
-    try:
-        await submission.check_jobs(specifications)
-    except InvalidInputError:
-        await call.api.catalog.synchronize()
-        await submission.check_jobs(specifications)
-
-
 async def _store_only_batch(
     call: Call, submission: _Submission, batch: Sequence[NamedSpecification]
 ) -> list[JobRecord]:
     for _ in range(_MAX_CHECK_COUNT - 1):
         with suppress(_InputReplacedError):
             return await call.commit(partial(submission.build_jobs, batch))
-        await _check_submission(call, submission, batch)
+        await submission.check_jobs(batch)
     return await call.commit(partial(submission.build_jobs, batch))
 
 
@@ -329,7 +310,8 @@ async def _store_batches(
 ) -> list[JobRecord]:
     def build_batch(batch: list[NamedSpecification], transaction: Transaction) -> list[JobRecord]:
         batch_jobs = submission.build_jobs(batch, transaction)
-        check_unanswered(transaction, attempt)
+        if read_outcome(transaction, attempt) and transaction.writes:
+            raise ConflictError(ANSWERED_MESSAGE)
         return batch_jobs
 
     jobs: list[JobRecord] = []
@@ -362,7 +344,7 @@ async def submit_jobs(call: Call, body: SubmitRequest) -> list[JobInfo]:
         raise InvalidInputError("each job of a request must have its own id")
     submission = _Submission(call, body, job_ids, attempt.request_id if len(batches) > 1 else "")
     try:
-        await _check_submission(call, submission, specifications)
+        await submission.check_jobs(specifications)
         async with reserve_jobs(call.api, job_ids, submission.submitted_at, submission.request_id):
             if not submission.request_id:
                 return project_record(await _store_only_batch(call, submission, batches[0]), list[JobInfo])

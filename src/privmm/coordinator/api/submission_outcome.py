@@ -12,21 +12,7 @@ from privmm.metadata.attempts import MAX_REQUEST_LIFETIME_S, Attempt
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import JobRecord, RequestRecord
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
-from privmm.metadata.transactions import (
-    ANSWERED_MESSAGE,
-    ConflictError,
-    Transaction,
-    check_horizon,
-    run_transaction,
-)
-
-
-def check_unanswered(transaction: Transaction, attempt: Attempt) -> None:
-    """Refuse the writes of `transaction` if an attempt of the request has been answered."""
-    if transaction.get(RequestRecord, attempt.request_id) is None:
-        check_horizon(transaction, attempt)
-    elif transaction.writes:
-        raise ConflictError(ANSWERED_MESSAGE)
+from privmm.metadata.transactions import Transaction, claim_outcome, run_transaction
 
 
 def adopt_job(transaction: Transaction, job: JobRecord, attempt: Attempt | None) -> None:
@@ -45,13 +31,8 @@ async def record_outcome(
     """Store the outcome unless another attempt has, and apply the stored one. Return if it is a refusal."""
 
     def store_outcome(transaction: Transaction) -> bool:
-        if outcome := transaction.get(RequestRecord, attempt.request_id):
-            return outcome.is_refused
-        check_horizon(transaction, attempt)
-        transaction.put(
-            attempt.request_id, RequestRecord(expires_at=attempt.expires_at, is_refused=is_refused)
-        )
-        return is_refused
+        outcome = claim_outcome(transaction, attempt, is_refused)
+        return outcome.is_refused if outcome else is_refused
 
     def is_own_job(job: JobRecord | None) -> bool:
         return job is not None and job.request_id == attempt.request_id

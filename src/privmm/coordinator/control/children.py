@@ -17,7 +17,7 @@ from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.errors import PrivmmError
 from privmm.protocol.commands import Message
 from privmm.protocol.messages import Heartbeat
-from privmm.runtime import HEAP_ENVIRONMENT
+from privmm.runtime import HEAP_ENVIRONMENT, wait_until_set
 
 _START_TIMEOUT_S = 600.0  # A shard may compile the kernels.
 SILENCE_TIMEOUT_S = 20.0
@@ -91,8 +91,7 @@ class Child:
                 < (self.get_silence_timeout_s() if self.is_ready.is_set() else _START_TIMEOUT_S)
             ):
                 connection.missed_heartbeat_count += 1
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(connection.closed.wait(), HEARTBEAT_INTERVAL_S)
+                await wait_until_set(connection.closed, HEARTBEAT_INTERVAL_S)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 await asyncio.to_thread(process.wait, 1 if connection.closed.is_set() else 0)
         finally:

@@ -39,13 +39,14 @@ from privmm.metadata.records import (
     RevocationRecord,
     SharingSetRecord,
 )
+from privmm.metadata.store import retry_until_available
 from privmm.planning.planner import get_min_recovery_threshold
 from privmm.protocol.commands import Message
 from privmm.protocol.counters import sum_counters
 from privmm.protocol.identity import create_transport_context
 from privmm.protocol.messages import Heartbeat
 from privmm.protocol.tls_sockets import open_tls_connection
-from privmm.runtime import run_until_stopped, wait_for_event
+from privmm.runtime import run_until_stopped, wait_for_event, wait_until_set
 from privmm.scheduling import events
 
 VIEW_LIFETIME_S = 30.0
@@ -68,6 +69,7 @@ class Supervisor:
             _LOADED_SCHEDULER_TIMEOUT_S if context.membership.leases.has_large_load else _SCHEDULER_TIMEOUT_S
         )
         self._shards = [Child(config, "shard", index) for index in range(config.shard_count)]
+        self._children = [self._scheduler, *self._shards]
         self._reports: dict[Child, messages.ShardReport] = {}
         self._deleted_set_ids: list[str] = []
         self._sent_names: dict[type[Record], set[str]] = {}
@@ -88,7 +90,7 @@ class Supervisor:
         self._confirmation = messages.ViewConfirmed(time.monotonic() + VIEW_LIFETIME_S)
         self.dispatcher: Dispatcher | None = None
         """Exists while this coordinator leads."""
-        for child in (self._scheduler, *self._shards):
+        for child in self._children:
             child.on_start = functools.partial(self._initialize_child, child)
             child.on_exit = functools.partial(self._forget_child, child)
             child.on_message = functools.partial(self._receive_message, child)
@@ -103,11 +105,11 @@ class Supervisor:
             self._monitor_mask_writes(),
             self._api_probe.run(self._handle_silent_api),
             self._access_replicator.store_deferred_revocations(),
-            *(child.run() for child in (self._scheduler, *self._shards)),
+            *(child.run() for child in self._children),
         )
 
     async def wait_until_ready(self) -> None:
-        for child in (self._scheduler, *self._shards):
+        for child in self._children:
             await child.is_ready.wait()
 
     def get_telemetry(self) -> Telemetry:
@@ -152,10 +154,8 @@ class Supervisor:
             started_at, delay_s = time.monotonic(), _RETRY_DELAY_S
             with contextlib.suppress(ClusterUnavailableError):
                 await self._catalog.synchronize()
-                self._confirmation, delay_s = (
-                    messages.ViewConfirmed(started_at + VIEW_LIFETIME_S),
-                    VIEW_LIFETIME_S / 3,
-                )
+                self._confirmation = messages.ViewConfirmed(started_at + VIEW_LIFETIME_S)
+                delay_s = VIEW_LIFETIME_S / 3
                 for shard in self._shards:
                     shard.send_message(self._confirmation)
             await asyncio.sleep(delay_s)
@@ -174,7 +174,7 @@ class Supervisor:
             self._deleted_set_ids.append(name)
 
     def _send_deletions(self) -> None:
-        for child in (self._scheduler, *self._shards):
+        for child in self._children:
             child.send_message(events.SetsDeleted(self._deleted_set_ids))
         self._deleted_set_ids = []
 
@@ -196,7 +196,7 @@ class Supervisor:
     def _send_view(self) -> None:
         view, context = self._build_view(), self._context
         context.chunks.set_coordinators(view.coordinators)
-        for child in (self._scheduler, *self._shards):
+        for child in self._children:
             child.send_message(view)
         self._sent_names = {RevocationRecord: view.revoked_serials, ExclusionRecord: view.excluded_workers}
         epoch = view.epoch if view.leader and view.leader.name == context.config.name else 0
@@ -330,9 +330,7 @@ class Supervisor:
         except OSError:
             return False
         try:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(probe.closed.wait(), HEARTBEAT_INTERVAL_S)
-            return not probe.closed.is_set()
+            return not await wait_until_set(probe.closed, HEARTBEAT_INTERVAL_S)
         finally:
             probe.abort()
 
@@ -376,14 +374,3 @@ class Supervisor:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
-
-
-async def retry_until_available(
-    step: Callable[[], Awaitable[None]], log_event: str = "metadata_unavailable", delay_s: float = 0.5
-) -> None:
-    while True:
-        try:
-            return await step()
-        except ClusterUnavailableError as error:
-            _logger.warning(log_event, extra={"error": str(error)})
-            await asyncio.sleep(delay_s)

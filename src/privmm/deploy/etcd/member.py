@@ -21,7 +21,6 @@ from privmm.deploy.etcd.recovery import (
     Seed,
     StartElection,
     WaitingState,
-    force_recovery,
     load_revoked_names,
     poll_peers,
 )
@@ -30,27 +29,17 @@ from privmm.deploy.etcd.versions import check_external_versions, find_etcd
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.checksums import CorruptRecordError
 from privmm.metadata.etcd.diagnosis import check_external_setup
-from privmm.metadata.etcd.gateway import (
-    EtcdError,
-    EtcdGateway,
-    Member,
-    Quorum,
-    StatusReply,
-    cancel_tasks,
-)
+from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Member, Quorum
 from privmm.metadata.etcd.router import EtcdRouter
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.etcd.write_probe import MINIMUM_TRANSFER_INTERVAL_S
 from privmm.metadata.records import RetirementRecord
-from privmm.runtime import run_until_stopped
-
-__all__ = ["JoinGate", "find_etcd", "force_recovery", "open_etcd_store"]
+from privmm.runtime import run_until_stopped, start_tasks, wait_until_set
 
 START_POLL_INTERVAL_S = 0.02
 START_TIMEOUT_S = 300.0
 JOIN_WAIT_S = 15.0
 """How long start-up waits for the own member once the other members have a quorum."""
-STATUS_TIMEOUT_S = 2.0
 HEALTH_INTERVAL_S = 0.5
 IDLE_HEALTH_INTERVAL_S = 10.0
 """A healthy member is checked when a request fails over, or when a key in _MEMBERSHIP_PREFIXES changes."""
@@ -84,8 +73,7 @@ class JoinGate:
 
     async def admit_member(self) -> None:
         self.is_open.set()
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self.is_clear.wait(), JOIN_WAIT_S)
+        await wait_until_set(self.is_clear, JOIN_WAIT_S)
 
 
 @contextlib.asynccontextmanager
@@ -113,7 +101,7 @@ async def open_etcd_store(
         )
         stack.push_async_callback(store.close)
         if member:
-            stack.push_async_callback(cancel_tasks, [asyncio.create_task(member.run(store))])
+            await stack.enter_async_context(start_tasks(member.run(store)))
         while True:
             try:
                 await store.get_revision()
@@ -123,8 +111,7 @@ async def open_etcd_store(
             if etcd.external_urls:
                 await check_external_setup(router)
         if member:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(member.has_started.wait(), JOIN_WAIT_S)
+            await wait_until_set(member.has_started, JOIN_WAIT_S)
             await router.restore_local_route()
         if etcd.external_urls:
             await check_external_versions(gateway, urls)
@@ -162,7 +149,7 @@ class HostedMember:
         peer = (await poll_peers(self._gateway, {name: self.client_url}))[name]
         with contextlib.suppress(EtcdError):
             if peer == "running":
-                await self._gateway.post(self.client_url, "maintenance/status", {}, StatusReply)
+                await self._local.read_status()
             if peer != "unreachable":
                 raise InvalidInputError(
                     f"another process runs the etcd member of {name} at {self.client_url}: stop it first"
@@ -174,13 +161,8 @@ class HostedMember:
         while True:
             started_at = time.monotonic()
             try:
-                election = StartElection(
-                    self._config,
-                    self._etcd,
-                    self._gateway,
-                    self.directory,
-                    failed_seed_count >= MAXIMUM_FAILED_SEED_COUNT,
-                )
+                is_unfit = failed_seed_count >= MAXIMUM_FAILED_SEED_COUNT
+                election = StartElection(self._config, self._etcd, self._gateway, self.directory, is_unfit)
                 start = await election.decide_start(delay_s)
                 self._program = await asyncio.to_thread(find_etcd)  # A package upgrade may have replaced it.
                 self.directory.clear_forced_recovery()
@@ -294,11 +276,8 @@ class HostedMember:
             await self._check_name_is_unique(members)
             for member in members:
                 # Under the lock, any learner is left from an interrupted join.
-                if (
-                    member.is_learner
-                    or member.name == self._config.name
-                    or self._peer_url in member.peer_urls
-                ):
+                is_own = member.name == self._config.name or self._peer_url in member.peer_urls
+                if is_own or member.is_learner:
                     await remote.change_member("remove", ID=member.id)
             members, retired_names = await remote.read_membership()
             if self._config.name in retired_names:
@@ -345,9 +324,7 @@ class HostedMember:
             if member.name == self._config.name and self._peer_url not in member.peer_urls:
                 for url in member.client_urls:
                     with contextlib.suppress(EtcdError):
-                        status = await self._gateway.post(
-                            url, "maintenance/status", {}, StatusReply, STATUS_TIMEOUT_S
-                        )
+                        status = await Reconfigurator(self._gateway, url).read_status()
                         if status.header.member_id == member.id:
                             raise InvalidInputError(f"another etcd member named {member.name} runs at {url}")
 
@@ -366,8 +343,7 @@ class HostedMember:
                 return
             self._gate.is_clear.clear()
             self.has_started.set()
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._gate.is_open.wait(), HEALTH_INTERVAL_S)
+            await wait_until_set(self._gate.is_open, HEALTH_INTERVAL_S)
 
     async def _wait_until_serving(self, process: EtcdProcess, quorum_url: str | None) -> str:
         """Return the member's ID. etcd serves clients once it has applied an entry that it proposed."""
@@ -375,10 +351,7 @@ class HostedMember:
         while time.monotonic() < started_at + START_TIMEOUT_S:
             await process.wait_while_running(START_POLL_INTERVAL_S)
             with contextlib.suppress(EtcdError):
-                status = await self._gateway.post(
-                    self.client_url, "maintenance/status", {}, StatusReply, POLL_TIMEOUT_S
-                )
-                return status.header.member_id
+                return (await self._local.read_status(POLL_TIMEOUT_S)).header.member_id
             if quorum_url is not None and time.monotonic() > checked_at + POLL_TIMEOUT_S:
                 await Reconfigurator(self._gateway, quorum_url).read_membership()
                 checked_at = time.monotonic()
@@ -444,10 +417,8 @@ class HostedMember:
                 await asyncio.to_thread(self.directory.record_removal, min(pending_names))
             async with self._local.hold_lock(self._config.name):
                 await self._local.remove_retired_member(min(pending_names))
-        is_changing = self._has_learner or pending_names
-        return (
-            not is_changing and {member.name for member in members} >= self.directory.other_client_urls.keys()
-        )
+        absent_names = self.directory.other_client_urls.keys() - {member.name for member in members}
+        return not (self._has_learner or pending_names or absent_names)
 
     async def _check_quorum_can_return(self, unhealthy_duration_s: float) -> None:
         """Stopping is always safe. It is necessary once a recovery waits for this member's log."""

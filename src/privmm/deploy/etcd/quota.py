@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Reply
+from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Reply, StatusReply
 
 QUOTA_BYTES = 4 << 30
 MAX_USED_FRACTION = 0.9
@@ -26,17 +26,12 @@ class _AlarmReply(msgspec.Struct):
     alarms: list[_Alarm] = []
 
 
-class _SizeReply(Reply, frozen=True):
-    errors: tuple[str, ...] = ()
-    size_bytes: int = msgspec.field(name="dbSize", default=0)
-
-
 async def reclaim_space(gateway: EtcdGateway, url: str, data_directory: Path) -> None:
     """If the quota's alarm is set, compact the history, shrink the member at `url`, and clear the alarm.
 
     Another member that is still too large sets it again, and then does the same.
     """
-    status = await gateway.post(url, "maintenance/status", {}, _SizeReply)
+    status = await gateway.post(url, "maintenance/status", {}, StatusReply)
     has_alarm = any("NOSPACE" in error for error in status.errors)
     if not has_alarm or status.size_bytes > shutil.disk_usage(data_directory).free:
         return
@@ -44,7 +39,7 @@ async def reclaim_space(gateway: EtcdGateway, url: str, data_directory: Path) ->
         request = {"revision": status.header.revision, "physical": True}
         await gateway.post(url, "kv/compaction", request, Reply, OPERATION_TIMEOUT_S)
     await gateway.post(url, "maintenance/defragment", {}, Reply, OPERATION_TIMEOUT_S)
-    size_bytes = (await gateway.post(url, "maintenance/status", {}, _SizeReply)).size_bytes
+    size_bytes = (await gateway.post(url, "maintenance/status", {}, StatusReply)).size_bytes
     if size_bytes > MAX_USED_FRACTION * QUOTA_BYTES:
         return
     for alarm in (await gateway.post(url, "maintenance/alarm", {"action": "GET"}, _AlarmReply)).alarms:

@@ -12,6 +12,7 @@ from privmm.config import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT
 from privmm.deploy.etcd.recovery import QUORUM_TIMEOUT_S, RETIREMENTS_READ
 from privmm.metadata.checksums import encode_record
 from privmm.metadata.etcd.gateway import (
+    REQUEST_TIMEOUT_S,
     EtcdError,
     EtcdGateway,
     KeepAliveReply,
@@ -22,10 +23,12 @@ from privmm.metadata.etcd.gateway import (
     Reply,
     StatusReply,
     TransactionReply,
-    cancel_tasks,
+    create_comparison,
+    create_prefix_range,
 )
 from privmm.metadata.etcd.history import generate_history_key
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord, SharingSetRecord
+from privmm.runtime import start_tasks
 
 LOCK_KEY = b"etcd/reconfiguration-lock"
 LOCK_TTL_S = 3
@@ -58,6 +61,15 @@ class Reconfigurator:
         self._gateway = gateway
         self._url = url
 
+    async def read_status(self, timeout_s: float = REQUEST_TIMEOUT_S) -> StatusReply:
+        return await self._gateway.post(self._url, "maintenance/status", {}, StatusReply, timeout_s)
+
+    async def _put_if_unchanged(self, key: bytes, revision: int, **fields: object) -> bool:
+        operation = {"request_put": {"key": key, **fields}}
+        request = {"compare": [create_comparison(key, revision)], "success": [operation]}
+        reply = await self._gateway.post(self._url, "kv/txn", request, TransactionReply, WRITE_TIMEOUT_S)
+        return reply.succeeded
+
     @contextlib.asynccontextmanager
     async def hold_lock(self, name: str) -> AsyncIterator[None]:
         """Serialize changes: etcd allows one learner, and silently drops a change while one is pending.
@@ -67,13 +79,12 @@ class Reconfigurator:
         lease = await self._gateway.post(
             self._url, "lease/grant", {"TTL": LOCK_TTL_S}, Lease, WRITE_TIMEOUT_S
         )
-        renewal = asyncio.create_task(self._renew_lease(lease.id))
         try:
-            while not await self._try_lock(name.encode(), lease.id):
-                await asyncio.sleep(LOCK_POLL_INTERVAL_S)
-            yield
+            async with start_tasks(self._renew_lease(lease.id)):
+                while not await self._try_lock(name.encode(), lease.id):
+                    await asyncio.sleep(LOCK_POLL_INTERVAL_S)
+                yield
         finally:
-            await cancel_tasks([renewal])
             with contextlib.suppress(EtcdError):
                 await self._gateway.post(
                     self._url, "lease/revoke", {"ID": lease.id}, Reply, TRANSFER_TIMEOUT_S
@@ -96,12 +107,7 @@ class Reconfigurator:
         stored = await self._gateway.post(self._url, "kv/range", {"key": key.encode()}, RangeReply)
         for item in stored.kvs:
             record = msgspec.structs.replace(_decode_retirement(item.value), is_member_removed=True)
-            request = {
-                "compare": [{"key": item.key, "target": "MOD", "mod_revision": item.mod_revision}],
-                "success": [{"request_put": {"key": item.key, "value": encode_record(key, record)}}],
-            }
-            reply = await self._gateway.post(self._url, "kv/txn", request, TransactionReply, WRITE_TIMEOUT_S)
-            return reply.succeeded
+            return await self._put_if_unchanged(item.key, item.mod_revision, value=encode_record(key, record))
         return False
 
     async def remove_retired_member(self, name: str) -> None:
@@ -124,7 +130,7 @@ class Reconfigurator:
                 await self.change_member("update", ID=member.id, peerURLs=[f"unixs://absent-{member.id}:0"])
 
     async def _is_running(self, member: Member) -> bool:
-        status = await self._gateway.post(self._url, "maintenance/status", {}, StatusReply)
+        status = await self.read_status()
         key = (CoordinatorRecord.PREFIX + member.name).encode()
         registration = await self._gateway.post(self._url, "kv/range", {"key": key}, RangeReply)
         return member.id == status.leader or bool(registration.kvs)
@@ -138,8 +144,7 @@ class Reconfigurator:
         with contextlib.suppress(EtcdError):  # Past its quota, etcd accepts only deletions.
             history_write = {"key": generate_history_key()}
             await self._gateway.post(self._url, "kv/put", history_write, Reply, WRITE_TIMEOUT_S)
-        prefix = SharingSetRecord.PREFIX.encode()
-        request = {"key": prefix, "range_end": prefix + b"\xff"}
+        request = create_prefix_range(SharingSetRecord.PREFIX.encode())
         await self._gateway.post(self._url, "kv/deleterange", request, Reply, WRITE_TIMEOUT_S)
 
     async def can_remove_retired(self, members: Sequence[Member], retired_names: Set[str]) -> bool:
@@ -160,9 +165,7 @@ class Reconfigurator:
 
         Return whether the leadership was transferred.
         """
-        status = await self._gateway.post(
-            self._url, "maintenance/status", {}, StatusReply, TRANSFER_TIMEOUT_S
-        )
+        status = await self.read_status(TRANSFER_TIMEOUT_S)
         if status.leader != status.header.member_id:
             return False
         member_ids = {
@@ -187,7 +190,7 @@ class Reconfigurator:
 
         Return whether it did, or may still do so after the request's timeout.
         """
-        status = await self._gateway.post(self._url, "maintenance/status", {}, StatusReply)
+        status = await self.read_status()
         for member in await self._gateway.list_members(self._url):
             if member.id == status.leader:
                 leader = Reconfigurator(self._gateway, member.client_urls[0])
@@ -202,12 +205,7 @@ class Reconfigurator:
         if any(item.value != holder for item in lock.kvs):
             return False
         revision = sum(item.mod_revision for item in lock.kvs)
-        request = {
-            "compare": [{"key": LOCK_KEY, "target": "MOD", "mod_revision": revision}],
-            "success": [{"request_put": {"key": LOCK_KEY, "value": holder, "lease": lease_id}}],
-        }
-        reply = await self._gateway.post(self._url, "kv/txn", request, TransactionReply, WRITE_TIMEOUT_S)
-        return reply.succeeded
+        return await self._put_if_unchanged(LOCK_KEY, revision, value=holder, lease=lease_id)
 
     async def _renew_lease(self, lease_id: int) -> None:
         while True:

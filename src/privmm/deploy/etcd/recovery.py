@@ -33,9 +33,10 @@ from privmm.deploy.etcd.log import LogPosition, commit_log, read_cluster_id
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_state import load_revocations
 from privmm.metadata.checksums import CorruptRecordError
-from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Quorum, cancel_tasks, create_prefix_range
+from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Quorum, create_prefix_range
 from privmm.metadata.records import RetirementRecord
 from privmm.protocol.identity import create_server_context
+from privmm.runtime import cancel_tasks, start_tasks
 
 POLL_INTERVAL_S = 0.05
 POLL_TIMEOUT_S = 1.0
@@ -47,7 +48,7 @@ FORCED_SETTLING_S = 3.0
 DISAPPEARANCE_TIMEOUT_S = 30.0
 """How long an election waits for an unlisted member that it no longer reaches, which may be starting etcd."""
 WARNING_INTERVAL_S = 5.0
-RETIREMENTS_READ = create_prefix_range(RetirementRecord.PREFIX.encode()) | {"keys_only": False}
+RETIREMENTS_READ = create_prefix_range(RetirementRecord.PREFIX.encode())
 _STATE_PATH = "privmm/waiting"
 _DIGEST_PATH = "privmm/digest"
 _DIGEST_TIMEOUT_S = 60.0
@@ -168,13 +169,12 @@ class StartElection:
         """
         async with self._serve_state():
             await asyncio.sleep(delay_s)
-            tasks = [asyncio.create_task(self._wait_for_quorum()), asyncio.create_task(self._wait_for_seed())]
-            try:
-                done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-                start = (tasks[0] if tasks[0] in done else tasks[1]).result()
-            finally:
-                self._is_waiting = False
-                await cancel_tasks(tasks)
+            async with start_tasks(self._wait_for_quorum(), self._wait_for_seed()) as tasks:
+                try:
+                    done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                    start = (tasks[0] if tasks[0] in done else tasks[1]).result()
+                finally:
+                    self._is_waiting = False
             if isinstance(start, Seed) and start.data_directory is not None:
                 await asyncio.to_thread(self._directory.release_reserve)
                 await asyncio.to_thread(commit_log, start.data_directory)

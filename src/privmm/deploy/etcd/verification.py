@@ -7,15 +7,12 @@ import msgspec
 
 from privmm.metadata.catalog import get_record_types
 from privmm.metadata.checksums import CorruptRecordError, has_checksum, verify_record
-from privmm.metadata.etcd.gateway import ALL_KEYS, EtcdError, EtcdGateway, Reply, cancel_tasks, decode_key
+from privmm.metadata.etcd.gateway import ALL_KEYS, EtcdError, EtcdGateway, RangeReply, decode_key
 from privmm.metadata.etcd.lost_writes import PageReader, find_lost_write, read_items
 from privmm.metadata.records import Record
+from privmm.runtime import start_tasks
 
 PAGE_TIMEOUT_S = 60.0
-
-
-class _CountReply(Reply, frozen=True):
-    count: int = 0
 
 
 async def verify_copy(gateway: EtcdGateway, url: str, voter_url: str) -> None:
@@ -26,9 +23,9 @@ async def verify_copy(gateway: EtcdGateway, url: str, voter_url: str) -> None:
     """
     await verify_database(gateway, url)
     request = {**ALL_KEYS, "count_only": True}
-    copy = await gateway.post(url, "kv/range", request | {"serializable": True}, _CountReply)
+    copy = await gateway.post(url, "kv/range", request | {"serializable": True}, RangeReply)
     request["revision"] = copy.header.revision
-    original = await gateway.post(voter_url, "kv/range", request, _CountReply)
+    original = await gateway.post(voter_url, "kv/range", request, RangeReply)
     if copy.count < original.count:
         raise CorruptRecordError(f"the copied etcd database has {copy.count} of {original.count} records")
     options = {"revision": copy.header.revision, "keys_only": True}
@@ -61,10 +58,10 @@ async def _verify_confirmed_writes(gateway: EtcdGateway, voter_url: str) -> None
             raise CorruptRecordError(f"the etcd database of {voter_url} lacks a write of {key!r} at {url}")
 
     voters = [member for member in await gateway.list_members(voter_url) if not member.is_learner]
-    tasks = [asyncio.create_task(compare_history(url)) for voter in voters for url in voter.client_urls[:1]]
+    urls = [url for voter in voters for url in voter.client_urls[:1]]
     failure: Exception = EtcdError(f"{voter_url}: no majority of the voters has a client URL")
     included_count = 0
-    try:
+    async with start_tasks(*map(compare_history, urls)) as tasks:
         for task in asyncio.as_completed(tasks):
             try:
                 await task
@@ -73,8 +70,6 @@ async def _verify_confirmed_writes(gateway: EtcdGateway, voter_url: str) -> None
                 failure = error
             if 2 * included_count > len(voters):
                 return
-    finally:
-        await cancel_tasks(tasks)
     raise failure
 
 

@@ -16,7 +16,7 @@ from typing import Self
 from privmm import machine
 from privmm.client import Client
 from privmm.deploy.deployment import ClusterSettings
-from privmm.deploy.etcd.member import find_etcd
+from privmm.deploy.etcd.versions import find_etcd
 from privmm.deploy.local.identities import is_disabled, prepare_operator_profile
 from privmm.deploy.local.nodes import LOG_DIRECTORY, CoordinatorNode, Node, WorkerNode, check_profile
 from privmm.deploy.local.readiness import find_unready_cause, is_listening
@@ -72,19 +72,8 @@ class LocalCluster:
         max_holder_ratio: float | None = None,
         worker_certificate_lifetime_days: float | None = None,
     ) -> None:
-        options = LocalOptions(
-            workers=workers,
-            collusion_threshold=collusion_threshold,
-            coordinators=coordinators,
-            shards_per_coordinator=shards_per_coordinator,
-            shard_memory_bytes=shard_memory_bytes,
-            worker_memory_bytes=worker_memory_bytes,
-            worker_disk_bytes=worker_disk_bytes,
-            entropy_device=entropy_device,
-            sharing_lifetime_s=sharing_lifetime_s,
-            max_holder_ratio=max_holder_ratio,
-            worker_certificate_lifetime_days=worker_certificate_lifetime_days,
-        )
+        arguments = locals()
+        options = LocalOptions(**{name: arguments[name] for name in LocalOptions.__struct_fields__})
         if not isinstance(worker_thread_count, int) or worker_thread_count < 1:
             raise InvalidInputError(
                 f"worker_thread_count must be a positive int, not {worker_thread_count!r}"

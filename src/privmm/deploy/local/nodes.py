@@ -106,12 +106,8 @@ class Node:
     def _delete_data(self) -> None:
         kept_names = {self.config_path.name, CREDENTIAL_DIRECTORY.name, ETCD_CREDENTIAL_DIRECTORY.name}
         for path in self.directory.iterdir():
-            if path.name in kept_names:
-                continue
-            if path.is_dir():
-                shutil.rmtree(path)
-            else:
-                path.unlink()
+            if path.name not in kept_names:
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
 
 
 class CoordinatorNode(Node):

@@ -2,13 +2,14 @@
 
 import numbers
 import os
+import sys
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
 from privmm import machine
-from privmm.config import DEFAULT_MAX_HOLDER_RATIO, MAX_HOLDER_RATIO, Endpoint, count_ports
+from privmm.config import DEFAULT_MAX_HOLDER_RATIO, Endpoint, HolderRatio, NonNegative, Positive, count_ports
 from privmm.deploy.deployment import (
     SETTINGS_FILE_NAME,
     ClusterSettings,
@@ -22,57 +23,36 @@ from privmm.errors import InvalidInputError
 from privmm.private_files import is_locked
 
 _DEFAULT_WORKER_COUNT = 6
-_MAX_LIFETIME_DAYS = 3650
 
 
-def _check_integer(name: str, value: int | None, minimum: int) -> int | None:
-    if value is None:
-        return None
-    if isinstance(value, bool) or not isinstance(value, numbers.Integral) or int(value) < minimum:
-        raise InvalidInputError(f"{name} must be an integer of at least {minimum}, not {value!r}")
-    return int(value)
+def _check_number(name: str, value: object, number_type: Any) -> Any:
+    if isinstance(value, numbers.Real) and not isinstance(value, bool):  # msgspec refuses NumPy's scalars.
+        value = int(value) if isinstance(value, numbers.Integral) else float(value)
+    try:
+        return msgspec.convert(value, number_type)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"{name}={value!r} is invalid: {error}") from error
 
 
 class LocalOptions(msgspec.Struct, kw_only=True):
     """LocalCluster's validated arguments. None selects the directory's stored value, or else a default."""
 
-    workers: int | None = None
-    collusion_threshold: int | None = None
-    coordinators: int | None = None
-    shards_per_coordinator: int | None = None
-    shard_memory_bytes: int | None = None
-    worker_memory_bytes: int | None = None
-    worker_disk_bytes: int | None = None
+    workers: NonNegative | None = None
+    collusion_threshold: Positive | None = None
+    coordinators: Positive | None = None
+    shards_per_coordinator: Positive | None = None
+    shard_memory_bytes: Positive | None = None
+    worker_memory_bytes: Positive | None = None
+    worker_disk_bytes: NonNegative | None = None
     entropy_device: str | os.PathLike[str] | None = None
-    sharing_lifetime_s: float | None = None
-    max_holder_ratio: float | None = None
-    worker_certificate_lifetime_days: float | None = None
+    sharing_lifetime_s: Annotated[float, msgspec.Meta(gt=0, le=sys.float_info.max)] | None = None
+    max_holder_ratio: HolderRatio | None = None
+    worker_certificate_lifetime_days: Annotated[float, msgspec.Meta(gt=0, le=3650)] | None = None
 
     def __post_init__(self) -> None:
-        minimums = {
-            "workers": 0,
-            "collusion_threshold": 1,
-            "coordinators": 1,
-            "shards_per_coordinator": 1,
-            "shard_memory_bytes": 1,
-            "worker_memory_bytes": 1,
-            "worker_disk_bytes": 0,
-        }
-        for name, minimum in minimums.items():
-            setattr(self, name, _check_integer(name, getattr(self, name), minimum))
-        for name in ("sharing_lifetime_s", "worker_certificate_lifetime_days"):
-            if (lifetime := getattr(self, name)) is not None:
-                if not isinstance(lifetime, numbers.Real) or not 0 < float(lifetime) < float("inf"):
-                    raise InvalidInputError(f"{name} must be positive and finite, not {lifetime!r}")
-                setattr(self, name, float(lifetime))
-        if (self.worker_certificate_lifetime_days or 0) > _MAX_LIFETIME_DAYS:
-            raise InvalidInputError(f"worker_certificate_lifetime_days must be at most {_MAX_LIFETIME_DAYS}")
-        if (ratio := self.max_holder_ratio) is not None:
-            if not isinstance(ratio, numbers.Real) or not 1 <= float(ratio) <= MAX_HOLDER_RATIO:
-                raise InvalidInputError(
-                    f"max_holder_ratio must be from 1 to {MAX_HOLDER_RATIO}, not {ratio!r}"
-                )
-            self.max_holder_ratio = float(ratio)
+        for field in msgspec.structs.fields(self):
+            if field.name != "entropy_device":
+                setattr(self, field.name, _check_number(field.name, getattr(self, field.name), field.type))
         if self.entropy_device is not None:
             self.entropy_device = os.path.abspath(self.entropy_device)
             if not os.access(self.entropy_device, os.R_OK):

@@ -94,9 +94,7 @@ class Supervisor:
     def close(self) -> None:
         """Return once every node has ended."""
         with contextlib.suppress(OSError):
-            self._socket.shutdown(
-                socket.SHUT_RDWR
-            )  # Unlike close, this also covers copies in forked children.
+            self._socket.shutdown(socket.SHUT_RDWR)  # Unlike close, it covers copies in forked children.
         self._process.wait()
         with self._lock:
             self._socket.close()

@@ -14,6 +14,7 @@ from yarl import URL
 
 from privmm.errors import ClusterUnavailableError
 from privmm.protocol.identity import create_client_context
+from privmm.runtime import start_tasks
 
 REQUEST_TIMEOUT_S = 2.0
 
@@ -61,6 +62,7 @@ class KeyValue(msgspec.Struct, frozen=True):
 class RangeReply(Reply, frozen=True):
     kvs: list[KeyValue] = []
     more: bool = False
+    count: int = 0
 
 
 class _OperationReply(msgspec.Struct, frozen=True):
@@ -108,6 +110,7 @@ class StatusReply(Reply, frozen=True):
     version: str = ""
     errors: list[str] = []
     """They include the alarms of all members."""
+    size_bytes: int = msgspec.field(name="dbSize", default=0)
 
 
 class _ErrorReply(msgspec.Struct):
@@ -126,7 +129,11 @@ def format_url(host: str, port: int) -> str:
 
 
 def create_prefix_range(prefix: bytes) -> dict[str, Any]:
-    return {"key": prefix, "range_end": prefix + b"\xff", "keys_only": True}
+    return {"key": prefix, "range_end": prefix + b"\xff"}
+
+
+def create_comparison(key: bytes, revision: int, relation: str = "EQUAL") -> dict[str, Any]:
+    return {"key": key, "target": "MOD", "result": relation, "mod_revision": revision}
 
 
 def decode_key(key: bytes) -> str:
@@ -224,18 +231,8 @@ class EtcdGateway:
         async def read_range(url: str) -> Quorum:
             return Quorum(url, await self.post(url, "kv/range", read, RangeReply, timeout_s))
 
-        tasks = [asyncio.create_task(read_range(url)) for url in urls]
-        try:
+        async with start_tasks(*map(read_range, urls)) as tasks:
             for task in asyncio.as_completed(tasks):
                 with contextlib.suppress(EtcdError):
                     return await task
-            return None
-        finally:
-            await cancel_tasks(tasks)
-
-
-async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
-    tasks = list(tasks)
-    for task in tasks:
-        task.cancel()
-    await asyncio.gather(*tasks, return_exceptions=True)
+        return None

@@ -13,12 +13,12 @@ from collections.abc import Sequence
 from typing import NamedTuple, NoReturn
 
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.etcd.gateway import KeyValue, RangeReply
+from privmm.metadata.etcd.gateway import KeyValue, RangeReply, create_prefix_range
 from privmm.metadata.store import Entry
 
 HISTORY_PREFIX = b"etcd/history"
 """Version 0.2.0 used the prefix itself as the only history key."""
-HISTORY_KEYS = {"key": HISTORY_PREFIX, "range_end": HISTORY_PREFIX + b"\xff"}
+HISTORY_KEYS = create_prefix_range(HISTORY_PREFIX)
 LAST_WRITE_READ = {**HISTORY_KEYS, "sort_target": "MOD", "sort_order": "DESCEND", "limit": 1}
 ROLLBACK_MESSAGE = (
     "the metadata store has lost writes that this coordinator has seen, so it has stopped serving: "

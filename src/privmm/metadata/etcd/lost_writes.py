@@ -19,12 +19,12 @@ from privmm.metadata.etcd.gateway import (
     EtcdError,
     KeyValue,
     RangeReply,
-    cancel_tasks,
     decode_key,
     ignore_missing_revision,
 )
 from privmm.metadata.etcd.history import HISTORY_KEYS, HistoryGuard
 from privmm.metadata.etcd.router import ATTEMPT_TIMEOUT_S, EtcdRouter
+from privmm.runtime import cancel_tasks
 
 PAGE_ENTRY_COUNT = 2000
 COMPARISON_INTERVAL_S = 1.0
@@ -69,9 +69,7 @@ class LostWriteMonitor:
                     return _describe_lost_write(url, key)
             return None
 
-        if error := next(
-            filter(None, await asyncio.gather(*map(find_error, self._router.member_urls))), None
-        ):
+        for error in filter(None, await asyncio.gather(*map(find_error, self._router.member_urls))):
             raise ClusterUnavailableError(error)
 
     async def is_replaceable(self, url: str, member_id: str) -> bool:

@@ -11,8 +11,9 @@ import time
 from collections.abc import Callable, Mapping, Sequence, Set
 from typing import Any, TypeVar
 
-from privmm.metadata.etcd.gateway import EtcdError, RangeReply, TransactionReply, cancel_tasks
+from privmm.metadata.etcd.gateway import EtcdError, RangeReply, TransactionReply
 from privmm.metadata.etcd.router import ATTEMPT_TIMEOUT_S, PROBE_INTERVAL_S, RETRY_DELAY_S, EtcdRouter
+from privmm.runtime import cancel_tasks
 
 HEDGE_DELAY_S = 0.02
 """A read goes to the fastest majority first, and after this delay to every member."""
@@ -50,11 +51,10 @@ class MajorityReader:
     async def read_ranges(self, ranges: Ranges, revision: int) -> list[RangeReply]:
         """Return what a majority holds at `revision`, and report the members that hold something else."""
 
-        def get_content(reply: TransactionReply) -> object:
-            return [(item.kvs, item.more) for item in reply.ranges]
-
         ranges = [{**item, "revision": revision} for item in ranges]
-        replies, minority_ids = await self.collect_votes(ranges, get_content)
+        replies, minority_ids = await self.collect_votes(
+            ranges, lambda reply: [(item.kvs, item.more) for item in reply.ranges]
+        )
         self._router.report_diverged_members(minority_ids)
         return replies[0].ranges
 

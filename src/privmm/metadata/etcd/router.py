@@ -20,9 +20,9 @@ from privmm.metadata.etcd.gateway import (
     KeepAliveReply,
     RangeReply,
     Reply,
-    cancel_tasks,
     translate_errors,
 )
+from privmm.runtime import cancel_tasks, start_tasks, wait_until_set
 
 PROBE_INTERVAL_S = 0.15
 IDLE_PROBE_INTERVAL_S = 10.0
@@ -191,9 +191,7 @@ class EtcdRouter:
         while True:
             self._probe_requested.clear()
             self._set_route(await self._select_route())
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(IDLE_PROBE_INTERVAL_S):
-                    await self._probe_requested.wait()
+            await wait_until_set(self._probe_requested, IDLE_PROBE_INTERVAL_S)
 
     async def _monitor_local_member(self) -> None:
         while True:
@@ -211,21 +209,17 @@ class EtcdRouter:
     async def _select_route(self) -> Route:
         """Probe the current member, and race all members once it fails or takes FAILOVER_DELAY_S."""
         current_url = self._route.url
-        tasks = [asyncio.create_task(self._probe_member(current_url))]
-        try:
-            await asyncio.wait(tasks, timeout=FAILOVER_DELAY_S)
-            if tasks[0].done() and tasks[0].exception() is None:
-                return tasks[0].result() if current_url == self._route.url else self._route
+        async with start_tasks(self._probe_member(current_url)) as [probe]:
+            await asyncio.wait([probe], timeout=FAILOVER_DELAY_S)
+            if probe.done() and probe.exception() is None:
+                return probe.result() if current_url == self._route.url else self._route
             self._on_failover()
-            urls = self.member_urls
-            self.errors = {url: self.errors.get(url, f"{url}: no answer") for url in sorted(urls)}
-            tasks += [asyncio.create_task(self._probe_until_healthy(url)) for url in urls]
-            for task in asyncio.as_completed(tasks):
-                with contextlib.suppress(EtcdError):
-                    return await task
-            raise AssertionError("_probe_until_healthy raises no EtcdError")
-        finally:
-            await cancel_tasks(tasks)
+            self.errors = {url: self.errors.get(url, f"{url}: no answer") for url in sorted(self.member_urls)}
+            async with start_tasks(*map(self._probe_until_healthy, self.member_urls)) as tasks:
+                for task in asyncio.as_completed([probe, *tasks]):
+                    with contextlib.suppress(EtcdError):
+                        return await task
+        raise AssertionError("_probe_until_healthy raises no EtcdError")
 
     async def _probe_until_healthy(self, url: str) -> Route:
         while True:

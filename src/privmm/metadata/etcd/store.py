@@ -20,6 +20,7 @@ from privmm.metadata.etcd.gateway import (
     Reply,
     StatusReply,
     TransactionReply,
+    create_comparison,
     decode_key,
     ignore_missing_revision,
 )
@@ -121,16 +122,18 @@ class EtcdStore:
         return dict(zip(members, await asyncio.gather(*map(probe_member, members.values())), strict=True))
 
     async def read_all(self) -> tuple[list[Entry], int]:
-        revision = await self._verify_history()
-        await self.lost_writes.check_members()
-        items = read_items(self._read_majority_page, revision=revision)
-        entries = [Entry(decode_key(item.key), item.value, item.mod_revision) async for item in items]
-        self.history.observe_entries(entries, 0, revision)
-        return entries, revision
+        while True:
+            revision = await self._verify_history()
+            await self.lost_writes.check_members()
+            with ignore_missing_revision():  # etcd may compact `revision` before its last page is read.
+                items = read_items(self._read_majority_page, revision=revision)
+                entries = [Entry(decode_key(item.key), item.value, item.mod_revision) async for item in items]
+                self.history.observe_entries(entries, 0, revision)
+                return entries, revision
 
     async def transact(self, expected_revisions: Mapping[str, int], writes: Sequence[Write]) -> int | None:
         comparisons = [
-            _create_comparison(key.encode(), revision) for key, revision in expected_revisions.items()
+            create_comparison(key.encode(), revision) for key, revision in expected_revisions.items()
         ]
         async with self._router.limit_operation(), self._transaction_slots:
             try:
@@ -189,7 +192,7 @@ class EtcdStore:
         idle_keys = self._idle_history_keys
         own_write = idle_keys.pop() if idle_keys else KeyValue(generate_history_key())
         key, previous_revision = own_write.key, own_write.mod_revision
-        comparisons = [_create_comparison(key, previous_revision), *comparisons]
+        comparisons = [create_comparison(key, previous_revision), *comparisons]
         if previous_revision:  # A damaged member can hold a refused write at the same revision.
             comparisons.append({"key": key, "target": "VALUE", "value": own_write.value})
         value = secrets.token_hex(4).encode()
@@ -251,8 +254,8 @@ class EtcdStore:
         last_write = self.history.position.last_write
         request = {
             "compare": [
-                _create_comparison(EPOCH_KEY, epoch),
-                _create_comparison(last_write.key, last_write.mod_revision - 1, "GREATER"),
+                create_comparison(EPOCH_KEY, epoch),
+                create_comparison(last_write.key, last_write.mod_revision - 1, "GREATER"),
                 *comparisons,
             ],
             "success": [_create_operation(write) for write in writes],
@@ -347,10 +350,6 @@ class EtcdStore:
             self._idle_history_keys.sort(key=lambda item: item.key == key)
             await self._commit_writes([], [])
             return True
-
-
-def _create_comparison(key: bytes, revision: int, relation: str = "EQUAL") -> dict[str, Any]:
-    return {"key": key, "target": "MOD", "result": relation, "mod_revision": revision}
 
 
 def _create_operation(write: Write) -> dict[str, Any]:

@@ -14,7 +14,6 @@ from privmm.metadata.etcd.gateway import (
     EtcdError,
     KeyValue,
     Reply,
-    cancel_tasks,
     decode_key,
     decode_reply,
     translate_errors,
@@ -22,6 +21,7 @@ from privmm.metadata.etcd.gateway import (
 from privmm.metadata.etcd.majority import find_majority
 from privmm.metadata.etcd.router import ATTEMPT_TIMEOUT_S, RETRY_DELAY_S, EtcdRouter
 from privmm.metadata.store import Entry
+from privmm.runtime import cancel_tasks, wait_until_set
 
 LAG_TIMEOUT_S = 2.0
 SPARE_RETRY_DELAY_S = 1.0
@@ -128,9 +128,7 @@ class MajorityWatch:
                     self._compaction_error = error
                     return
             await asyncio.sleep(RETRY_DELAY_S)
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(SPARE_RETRY_DELAY_S):
-                    await self._lacks_majority.wait()
+            await wait_until_set(self._lacks_majority, SPARE_RETRY_DELAY_S)
 
     async def _run_stream(self, url: str) -> None:
         # The stream starts at `revision` itself: a compaction at exactly the start revision removes that

@@ -11,9 +11,10 @@ import time
 from collections import Counter
 
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.etcd.gateway import EtcdError, Reply, StatusReply, cancel_tasks
+from privmm.metadata.etcd.gateway import EtcdError, Reply, StatusReply
 from privmm.metadata.etcd.processes import MemberMetrics, read_member_metrics
 from privmm.metadata.etcd.router import PROBE_READ, EtcdRouter
+from privmm.runtime import cancel_tasks, wait_until_set
 
 PROBE_INTERVAL_S = 2.0
 HEDGE_DELAY_S = 0.4
@@ -104,10 +105,7 @@ class WriteProbe:
             while not has_completed.is_set():
                 attempts.add(attempt := asyncio.create_task(attempt_write()))
                 attempt.add_done_callback(attempts.discard)
-                try:
-                    async with asyncio.timeout(delay_s):  # wait_for could swallow a cancellation.
-                        await has_completed.wait()
-                except TimeoutError:
+                if not await wait_until_set(has_completed, delay_s):
                     self.is_stalled.set()
                     delay_s = min(2 * delay_s, PROBE_INTERVAL_S)
         finally:

@@ -10,12 +10,12 @@ from privmm.chunks.store import ChunkStore
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.access.revocations import add_revocations
 from privmm.coordinator.control.membership.evacuation import Evacuator
-from privmm.coordinator.control.supervisor import retry_until_available
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import ErasureRecord
 from privmm.metadata.access_state import load_revocations
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import RevocationRecord
+from privmm.metadata.store import retry_until_available
 from privmm.metadata.transactions import Transaction, run_transaction
 from privmm.protocol.identity import ISSUER_KEY_FILE_NAME, KEY_FILE_NAME, load_certificate, load_identity
 from privmm.protocol.operations_api import Revocation

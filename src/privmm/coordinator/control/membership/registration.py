@@ -7,7 +7,8 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 
 from privmm.config import CoordinatorConfig, Endpoint
 from privmm.coordinator.control.membership.leases import Lease, Leases
@@ -15,6 +16,7 @@ from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.backup_records import RestoreRecord, is_restoring
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import CoordinatorRecord, LivenessRecord, Record, RetirementRecord
+from privmm.metadata.store import retry_until_available
 from privmm.protocol.identity import fetch_server_certificate, get_certificate_identity, load_certificate
 from privmm.runtime import run_until_stopped
 
@@ -30,6 +32,7 @@ PROBE_CONNECTION_LIFETIME_S = 10.0
 UNREGISTERED_REVISION = -1
 
 logger = logging.getLogger(__name__)
+_repeat_until_done = partial(retry_until_available, log_event="registration_delayed", delay_s=RETRY_DELAY_S)
 
 
 def find_leader(catalog: Catalog) -> tuple[CoordinatorRecord | None, int]:
@@ -226,15 +229,6 @@ class Membership:
                 )
             except ClusterUnavailableError:
                 await asyncio.sleep(RETRY_DELAY_S)
-
-
-async def _repeat_until_done(step: Callable[[], Awaitable[None]]) -> None:
-    while True:
-        try:
-            return await step()
-        except ClusterUnavailableError as error:
-            logger.warning("registration_delayed", extra={"error": str(error)})
-            await asyncio.sleep(RETRY_DELAY_S)
 
 
 async def _wait_for_refusal(endpoint: Endpoint) -> None:
