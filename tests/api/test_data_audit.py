@@ -4,7 +4,7 @@ import pytest
 
 from privmm.coordinator.api import housekeeping
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.audit_records import DataAuditRecord
+from privmm.metadata.records import DataAuditRecord
 from tests.api.harness import wait_until
 from tests.api.test_batch_status import SUCCESS, report_batch
 from tests.api.test_operations import connect_workers

@@ -7,8 +7,7 @@ import pytest
 
 from privmm import ClusterUnavailableError, InvalidInputError
 from privmm.coordinator.api import queue_limits
-from privmm.metadata.queue_records import QUEUE_NAME, QueueRecord, Reservation
-from privmm.metadata.records import JobRecord
+from privmm.metadata.records import QUEUE_NAME, JobRecord, QueueRecord, Reservation
 from tests.waiting import wait_until
 
 

@@ -19,8 +19,13 @@ from privmm.deploy import fleet
 from privmm.deploy.credentials.tokens import decode_token
 from privmm.deploy.deployment import Deployment
 from privmm.deploy.enrollment import join_cluster
-from privmm.metadata.audit_records import DataAuditRecord
-from privmm.metadata.records import CoordinatorRecord, MatrixRecord, RetirementRecord, WorkerRecord
+from privmm.metadata.records import (
+    CoordinatorRecord,
+    DataAuditRecord,
+    MatrixRecord,
+    RetirementRecord,
+    WorkerRecord,
+)
 from privmm.protocol.identity import load_identity
 from tests.api.harness import Harness
 from tests.cluster.support import start_cluster

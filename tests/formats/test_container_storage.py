@@ -261,6 +261,13 @@ def test_dense_layer_does_not_replace_the_sparse_matrix_of_anndata(tmp_path):
     assert read_matrix(tmp_path / "a.h5", dataset="layers/scaled")[0] == VALUES.tolist()
 
 
+def test_limit_of_a_virtual_dataset_precedes_the_range_of_its_sources(tmp_path):
+    path = save_virtual_dataset(tmp_path, (0, 0), [{"valid_range": [0, 99]}] * 2, 10)
+    with h5py.File(path, "r+") as file:
+        file["x"].attrs["valid_max"] = 50
+    assert read_matrix(path, fill_missing=0)[0] == (VALUES * (VALUES <= 50)).tolist()
+
+
 def test_attributes_of_virtual_sources_may_differ(tmp_path):
     def read_rows(name, *values):
         path = save_virtual_dataset(tmp_path, (0, 0), [{name: value} for value in values], 10)

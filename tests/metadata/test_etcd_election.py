@@ -13,9 +13,10 @@ from privmm.deploy.etcd.directory import REMOVED_POSITION, UNREADABLE_POSITION, 
 from privmm.deploy.etcd.log import LogPosition
 from privmm.deploy.etcd.recovery import StartElection, force_recovery
 from privmm.metadata.access_state import COORDINATOR_FILE_NAME, AccessState, save_access_state
-from privmm.metadata.etcd.gateway import EtcdGateway, Member, cancel_tasks
+from privmm.metadata.etcd.gateway import EtcdGateway, Member
 from privmm.protocol.identity import load_certificate
 from privmm.protocol.operations_api import Revocation
+from privmm.runtime import cancel_tasks
 from tests.metadata.etcd_cluster import HOST, EtcdCluster, save_revoked_names
 from tests.waiting import wait_until_async
 

@@ -4,8 +4,8 @@ import contextlib
 from privmm.deploy.etcd.directory import MemberDirectory
 from privmm.deploy.etcd.log import LogPosition
 from privmm.deploy.etcd.recovery import StartElection, WaitingState, poll_peers
-from privmm.metadata.etcd.gateway import cancel_tasks
 from privmm.protocol.identity import create_client_context
+from privmm.runtime import cancel_tasks
 from tests.metadata.etcd_cluster import HOST, EtcdCluster
 from tests.waiting import wait_until_async
 

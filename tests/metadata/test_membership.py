@@ -8,8 +8,8 @@ from privmm.config import CoordinatorConfig, Endpoint
 from privmm.coordinator.control.membership.registration import Membership
 from privmm.deploy.coordinator import open_store
 from privmm.metadata.catalog import Catalog
-from privmm.metadata.etcd.gateway import cancel_tasks
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
+from privmm.runtime import cancel_tasks
 from tests.metadata.etcd_cluster import TIMEOUT_S, EtcdCluster
 from tests.waiting import wait_until_async
 

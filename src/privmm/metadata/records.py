@@ -12,6 +12,7 @@ from privmm.protocol.counters import Counters as Counters
 from privmm.tolerance import Refusal
 
 JobState = Literal["queued", "running", "succeeded", "failed", "cancelled"]
+QUEUE_NAME = "jobs"
 
 
 class Record(msgspec.Struct, frozen=True, kw_only=True):
@@ -343,3 +344,36 @@ class RequestRecord(Record, frozen=True, kw_only=True):
     matrix_id: str = ""
     """The upload that the request created, if any."""
     is_refused: bool = False
+
+
+class DataAuditRecord(Record, frozen=True, kw_only=True):
+    """The first such read or deletion in one hour. These have their own limit, and displace no AuditRecord.
+
+    Named "<hours since 1970>-<hash of actor, action and object_id>".
+    """
+
+    PREFIX = "data-audit/"
+    recorded_at: float
+    action: str
+    subject: str
+    actor: str
+    detail: str
+    object_id: str
+    """The matrix's ID, the job's run ID or the batch's ID. Unlike `subject`, it holds no file name."""
+
+
+class Reservation(msgspec.Struct, frozen=True):
+    job_count: int
+    submitted_at: float
+    """That of the submission's jobs. Those that are already stored count only once."""
+    expires_at: float
+    request_id: str = ""
+    """If set, it identifies the stored jobs in place of `submitted_at`, and covers those of all attempts."""
+
+
+class QueueRecord(Record, frozen=True, kw_only=True):
+    """Named QUEUE_NAME. Through it, concurrent submissions share the limits on the number of jobs."""
+
+    PREFIX = "queues/"
+    reservations: dict[str, Reservation]
+    """The large submissions in progress, by the ID of their first job."""

@@ -295,7 +295,6 @@ class _HttpLocation(RemoteLocation):
 
     def _download_body(self, size_bytes: int) -> BinaryIO:
         file = tempfile.TemporaryFile() if size_bytes > _MAX_MEMORY_BYTES else io.BytesIO()  # noqa: SIM115
-        weakref.finalize(self, file.close)
         headers = {**self.file_system.kwargs.get("headers", {}), "Accept-Encoding": "identity"}
         # The synchronous `get_file` would take `timeout` for its own.
         get_file = functools.partial(self.file_system._get_file, headers=headers, timeout=_HTTP_TIMEOUT)
@@ -303,6 +302,7 @@ class _HttpLocation(RemoteLocation):
             fsspec.asyn.sync(self.file_system.loop, get_file, self.path, file)
             file.flush()
         self._check_size(file.tell(), size_bytes)
+        weakref.finalize(self, file.close)
         return file
 
     def _read_info(self) -> dict[str, Any]:

@@ -16,7 +16,6 @@ from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
 from privmm.metadata.attempts import HORIZON_NAME, HorizonRecord, parse_deadline
-from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.backup_records import HoldRecord
 from privmm.metadata.batch_records import BatchPartRecord
 from privmm.metadata.catalog import Catalog, RecordKey
@@ -24,6 +23,7 @@ from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import (
     AuditRecord,
     CoordinatorRecord,
+    DataAuditRecord,
     ExclusionRecord,
     JobRecord,
     MatrixRecord,

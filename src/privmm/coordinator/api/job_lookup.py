@@ -5,8 +5,7 @@ from collections import Counter
 from collections.abc import Collection
 
 from privmm.metadata.catalog import Catalog
-from privmm.metadata.queue_records import Reservation
-from privmm.metadata.records import JobRecord, JobState, Record
+from privmm.metadata.records import JobRecord, JobState, Record, Reservation
 
 
 class JobLookup:

@@ -22,12 +22,12 @@ from privmm.coordinator.control.membership.resignation import EPOCH_PATH
 from privmm.coordinator.reports import NodeReport, gather_worker_reports
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import get_exclusion_id
-from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import (
     AuditRecord,
     CoordinatorRecord,
+    DataAuditRecord,
     ExclusionRecord,
     Record,
     UploadRecord,

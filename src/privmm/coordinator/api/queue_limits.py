@@ -6,8 +6,7 @@ from collections.abc import AsyncIterator, Sequence
 
 from privmm.coordinator.api.routing import ApiState, LimitError
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.queue_records import QUEUE_NAME, QueueRecord, Reservation
-from privmm.metadata.records import JobRecord
+from privmm.metadata.records import QUEUE_NAME, JobRecord, QueueRecord, Reservation
 from privmm.metadata.transactions import Transaction, run_transaction
 from privmm.protocol.api import MAX_JOB_COUNT, MAX_UNFINISHED_JOB_COUNT, QUEUE_FULL_MESSAGE
 

@@ -9,9 +9,8 @@ import time
 from typing import Literal, NamedTuple
 
 from privmm.coordinator.api.routing import Call
-from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.batch_records import BatchPartRecord
-from privmm.metadata.records import JobRecord, MatrixRecord
+from privmm.metadata.records import DataAuditRecord, JobRecord, MatrixRecord
 from privmm.metadata.transactions import Transaction
 from privmm.protocol.batch_api import BATCH_MATRIX_NAME_PATTERN
 

@@ -10,10 +10,9 @@ import logging
 
 from privmm.coordinator.api.monitoring.batch_status import describe_batch, describe_running_batches
 from privmm.coordinator.control.membership.registration import find_leader
-from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog
-from privmm.metadata.records import AuditRecord, CoordinatorRecord, JobRecord, Record
+from privmm.metadata.records import AuditRecord, CoordinatorRecord, DataAuditRecord, JobRecord, Record
 
 _LEASE_CHECK_INTERVAL_S = 5.0
 _EVENTS_BY_ACTION = {

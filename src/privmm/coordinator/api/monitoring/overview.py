@@ -17,8 +17,7 @@ from privmm.coordinator.api.monitoring.products import LABEL_SEPARATOR, names_fi
 from privmm.coordinator.api.operations import get_audit_events
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.reports import REPORT_PATH, WORKLOAD_PATH, NodeReport, create_local_report
-from privmm.metadata.audit_records import DataAuditRecord
-from privmm.metadata.records import AuditRecord, JobRecord
+from privmm.metadata.records import AuditRecord, DataAuditRecord, JobRecord
 from privmm.protocol.authorization import IDENTITY_KEY, has_role
 from privmm.protocol.batch_api import BATCH_MATRIX_NAME_PATTERN, replace_unprintable
 from privmm.protocol.operations_api import ClusterStatus, Overview
