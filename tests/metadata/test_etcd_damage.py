@@ -22,17 +22,10 @@ from privmm.deploy.etcd.recovery import Seed
 from privmm.deploy.etcd.verification import verify_database
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.checksums import CorruptRecordError, encode_record
-from privmm.metadata.etcd.gateway import (
-    EtcdError,
-    Member,
-    Quorum,
-    RangeReply,
-    Reply,
-    cancel_tasks,
-    translate_errors,
-)
+from privmm.metadata.etcd.gateway import EtcdError, Member, Quorum, RangeReply, Reply, translate_errors
 from privmm.metadata.records import ExclusionRecord, RetirementRecord
 from privmm.metadata.store import Write
+from privmm.runtime import cancel_tasks
 from tests.metadata.etcd_cluster import EtcdCluster, flip_revision_bit
 from tests.waiting import wait_until_async
 
