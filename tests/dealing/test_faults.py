@@ -10,7 +10,7 @@ import pytest
 from privmm.coordinator.shard.send_window import SendWindow
 from privmm.protocol import dealing_messages as messages
 from privmm.protocol.commands import CancelSegment
-from privmm.scheduling.events import PeerTrafficCounted
+from privmm.scheduling.events import DealingTimedOut, PeerTrafficCounted
 from tests.dealing.mesh import MASK_COUNT, SHARD, Mesh
 
 SMALL_MEMORY_BYTES = 800
@@ -152,6 +152,34 @@ def test_a_fleet_that_reaches_no_peer_gets_its_tiles_directly():
     mesh.order_share()
     assert mesh.run_until_idle() < 11 and list_direct_workers(mesh) == mesh.workers
     mesh.check_tiles()
+
+
+@pytest.mark.parametrize("recipient_count", [2, 12])
+def test_a_tenth_of_the_fleet_cannot_stop_dealing(recipient_count):
+    mesh = Mesh()
+    mesh.order_share(mesh.workers[:recipient_count])
+    dealing = mesh.run_until_sealed()
+    dealing.sealed_at -= 60
+    for worker in mesh.workers[:2]:
+        mesh.state.dealing_state.receive_report(worker, messages.DealingFailed(dealing.id))
+    mesh.order_share()
+    mesh.run_until_idle()
+    assert list_direct_workers(mesh) == mesh.workers[:2] and DealingTimedOut() not in mesh.events
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a firewalled worker makes the same request")
+def test_a_tenth_that_always_asks_for_the_direct_path_adds_few_bytes():
+    sizes_bytes = []
+    for hostile_count in (0, 2):
+        mesh = Mesh(20)
+        for _ in range(10):
+            mesh.order_share(slice_count=14)
+            report = messages.DealingFailed(mesh.run_until_sealed().id)
+            for worker in mesh.workers[:hostile_count]:
+                mesh.state.dealing_state.receive_report(worker, report)
+            mesh.run_until_idle()
+        sizes_bytes.append(mesh.totals.sent_bytes)
+    assert sizes_bytes[1] < 1.1 * sizes_bytes[0]
 
 
 def test_later_dealings_do_not_hide_that_too_many_dealers_are_silent():

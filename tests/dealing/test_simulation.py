@@ -93,3 +93,55 @@ def test_a_slowed_half_on_slow_links_causes_no_fallback(monkeypatch):
     cluster.submit_jobs([SimulatedJob("a", "b", (8000, 4000, 400))])
     assert cluster.clock.run_until(lambda: cluster.finish_times or fall_back.called, 3600)
     assert not fall_back.called
+
+
+@pytest.mark.parametrize(
+    "data_path",
+    [
+        "auto",
+        pytest.param(
+            "dealt",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="each needs slowed dealers"),
+        ),
+    ],
+)
+def test_a_slowed_half_on_slow_links_takes_under_twice_as_long(data_path):
+    durations_s = []
+    for slowed_rate in (1.5e6, 5e5):
+        profiles = [PROFILE._replace(link_bytes_per_second=rate) for rate in (1.5e6, slowed_rate)] * 10
+        cluster = SimulatedCluster(Settings(2, 3, data_path=data_path), profiles)
+        durations_s.append(cluster.run_jobs([SimulatedJob("a", "b", (8000, 4000, 400))]))
+    assert durations_s[1] < 2 * durations_s[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the holder limit renews every sharing")
+def test_two_turnovers_of_the_fleet_at_most_double_the_share_bytes():
+    sizes_bytes = []
+    for replaced_count in (0, 5):
+        cluster = SimulatedCluster(Settings(2, 2, data_path="dealt"), [PROFILE] * 20)
+        for index in range(9):
+            cluster.run_jobs([SimulatedJob(f"a{index}", b, (400, 1000, 1000)) for b in ("b0", "b1")])
+            for key in [key for key, worker in cluster.workers.items() if worker.is_connected][
+                :replaced_count
+            ]:
+                cluster.remove_worker(key)
+                cluster.add_worker(PROFILE)
+        sizes_bytes.append(cluster.byte_counts["shares"])
+    assert sizes_bytes[1] < 2 * sizes_bytes[0]
+
+
+def test_a_partition_among_the_workers_delays_few_jobs_and_its_repair_is_noticed():
+    cluster = SimulatedCluster(
+        Settings(2, 6, data_path="peers"), [PROFILE._replace(behavior="silent_peer")] * 20
+    )
+    durations_s = []
+    while cluster.clock.now < 1000:
+        durations_s.append(cluster.run_jobs([SimulatedJob(f"a{len(durations_s)}", "b", (400, 400, 100))]))
+        cluster.run_for(20)
+    assert durations_s[0] > 5 and durations_s[1] < 1
+    assert sum(duration_s > 1 for duration_s in durations_s) <= 6 < len(durations_s) / 5
+    for worker in cluster.workers.values():
+        worker.set_profile(PROFILE)
+    cluster.run_for(500)
+    cluster.run_jobs([SimulatedJob("a", "b", (400, 400, 100))])
+    assert cluster.peer_bytes

@@ -1,7 +1,7 @@
 """Which records reference each chunk, and which chunks each coordinator holds, updated with each change."""
 
 import weakref
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 
 import msgspec
 
@@ -20,12 +20,6 @@ def replace_holders(record: Record, get_holders: Callable[[Chunk], tuple[str, ..
     return msgspec.structs.replace(record, **changes)
 
 
-def _find_subclasses(base: type[Record]) -> Iterator[type[Record]]:
-    for subclass in base.__subclasses__():
-        yield subclass
-        yield from _find_subclasses(subclass)
-
-
 class ChunkIndex:
     """It agrees with the catalog at every await, because the catalog calls its subscribers synchronously."""
 
@@ -36,7 +30,7 @@ class ChunkIndex:
         """Chunks that list fewer than two holders."""
         self._chunks_by_record: dict[RecordKey, Mapping[str, Chunk]] = {}
         self._subscribers: list[Callable[[str], None]] = []
-        for record_type in _find_subclasses(Record):
+        for record_type in Record.__subclasses__():
             for name, record in catalog.get_all(record_type).items():
                 self._update_record(record_type, name, record)
         catalog.subscribe(self._update_record)

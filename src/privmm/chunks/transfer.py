@@ -17,7 +17,6 @@ from privmm.chunks.format import (
     create_chunk_id,
     decode_frame,
     encode_frame,
-    get_chunk_shape,
     get_frame_size,
     get_item_dtype,
     get_item_size,
@@ -29,8 +28,6 @@ from privmm.chunks.routing import Attempt, ChunkRouter, Peer
 from privmm.chunks.statistics import ChunkReceipt
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import Chunk, CoordinatorRecord
-
-__all__ = ["ChunkReceipt", "ChunkTransfer", "get_chunk_shape", "get_item_size", "is_exact_cover"]
 
 
 def _intersect(first: Interval, second: Interval) -> Interval:
@@ -64,8 +61,6 @@ def is_exact_cover(
 
 class ChunkTransfer:
     """Holds at most `frame_count` large frames for reads, and as many for writes."""
-
-    get_chunk_shape = staticmethod(get_chunk_shape)
 
     def __init__(
         self, session: aiohttp.ClientSession, frame_count: int = 16, local: CoordinatorRecord | None = None

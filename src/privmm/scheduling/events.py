@@ -83,6 +83,10 @@ class CollectorsTimed(Message, frozen=True):
     """By key: how much longer than for the others a cell has waited for each of its collectors."""
 
 
+class DealingTimedOut(Message, frozen=True):
+    """For most of its recipients, which are more than the malicious workers."""
+
+
 class PeerTrafficCounted(Message, frozen=True):
     """The new bytes of dealt segments and collected cells, whose fallbacks only the shard knows of."""
 
@@ -166,7 +170,7 @@ class WorkerReported(Message, frozen=True):
 
 
 JobEvent = StartJob | PromoteJob | StopJob | SetsDeleted | RequiredDisks | ReleaseBlock
-PeerEvent = PiecesWithdrawn | CollectionFailed | CollectorsTimed | PeerTrafficCounted
+PeerEvent = PiecesWithdrawn | CollectionFailed | CollectorsTimed | DealingTimedOut | PeerTrafficCounted
 ProgressEvent = (
     ProjectionsKept | CellOpened | PiecesChecked | PieceRejected | CellClosed | TransferAborted | PeerEvent
 )

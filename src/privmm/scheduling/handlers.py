@@ -64,6 +64,7 @@ class EventHandlers:
                 event.collector_keys, now
             ),
             events.CollectorsTimed: lambda event, _: roles.record_delays(event.delays_s),
+            events.DealingTimedOut: lambda event, now: roles.pause_fleet(now),
             events.PeerTrafficCounted: self._count_peer_traffic,
             events.CellClosed: self._close_cell,
         }

@@ -39,10 +39,12 @@ class PeerRoles:
         self._collectors: dict[Cell, list[FleetWorker]] = {}
         """Of each open cell that is collected, by prime."""
         self._ported = self._stopped = self._late_collectors = NO_WORKERS
+        self._is_paused, self._pause_s, self._paused_until = False, 0.0, -math.inf
         self._max_delay_s = self.update_at = 0.0
 
     def update_workers(self, now: float) -> None:
         """Derive the sets of workers from their statuses and penalties, if either has changed."""
+        self._is_paused = now < self._paused_until
         if now < self.update_at:
             return
         workers = [worker for worker in self._fleet.workers.values() if worker.status.has_peer_port]
@@ -88,9 +90,16 @@ class PeerRoles:
         totals_s = sorted(w.history.collector_delay_s for w in self._fleet.iterate_workers(self.find_peers()))
         self._max_delay_s = totals_s[int(_PROMPT_FRACTION * len(totals_s))] if totals_s else 0.0
 
+    def pause_fleet(self, now: float) -> None:
+        """The workers do not reach each other. New plans still count on the peers, since they last long."""
+        if now >= self._paused_until:
+            is_repeated = now < self._paused_until + tuning.MAX_FLEET_PAUSE_S
+            self._pause_s = 2 * self._pause_s if is_repeated else tuning.MIN_FLEET_PAUSE_S
+            self._paused_until = now + min(self._pause_s, tuning.MAX_FLEET_PAUSE_S)
+
     def choose_dealers(self, share: Share, recipient_count: int) -> Dealing | None:
         """Return None if the shard should send `share` itself."""
-        if not share.paths.is_dealt:
+        if self._is_paused or not share.paths.is_dealt:
             return None
         dealers = self.find_peers() - share.holders.sharing_set.refused
         dealer_count, geometry = self._fleet.count_points(dealers), share.geometry
@@ -127,7 +136,7 @@ class PeerRoles:
         worker collects only if the others are full, and several primes only if there are too few workers.
         """
         refused = a.holders.sharing_set.refused | b.holders.sharing_set.refused
-        candidates = self.find_peers() - self._late_collectors - refused
+        candidates = NO_WORKERS if self._is_paused else self.find_peers() - self._late_collectors - refused
         workers = list(self._fleet.iterate_workers(candidates))
         self._generator.shuffle(workers)
         workers.sort(key=self._rank_collector)

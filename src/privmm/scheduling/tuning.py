@@ -144,6 +144,9 @@ shares just before their tasks reach it."""
 REPORT_QUORUM_FACTOR = 2
 """A worker's peer roles stop once more than this many times the malicious workers have reported it."""
 ROLE_PAUSE_S = 60.0
+MIN_FLEET_PAUSE_S, MAX_FLEET_PAUSE_S = 30.0, 480.0
+"""Nobody deals or collects for this long after a dealing has timed out for most recipients. The pause doubles
+if the last one ended under MAX_FLEET_PAUSE_S ago."""
 MAX_FORCED_COST_FACTOR = 4
 """Of a direct copy for every worker. Few dealers allow few slices, and would each get the whole sharing."""
 

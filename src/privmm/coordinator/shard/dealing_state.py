@@ -18,7 +18,7 @@ from privmm.coordinator.shard.transfer import Dealing, DistributorActions, Recip
 from privmm.planning.memory import count_dealing_tiles
 from privmm.protocol import dealing_messages as messages
 from privmm.protocol.counters import Counters
-from privmm.scheduling.events import PeerTrafficCounted
+from privmm.scheduling.events import DealingTimedOut, PeerTrafficCounted
 from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
 _MAX_DEALER_BUFFER_BYTES = 2 << 20
@@ -157,11 +157,17 @@ class DealingState:
             return False
         if isinstance(report, messages.DealingFailed):
             self._fall_back(dealing.transfer, [session], dealing.mask)
+            dealing.timeout_count += self._actions.get_time() > dealing.sealed_at + _STALL_TIMEOUT_S
         else:
             size_bytes = dealing.slicing.threshold * dealing.subshare_size_bytes
             dealing.counters.peer_bytes += size_bytes
             self._totals.peer_bytes += size_bytes
         self._remove_recipient(dealing, session)
+        if dealing.timeout_count > max(len(dealing.mac_keys) / 2, self._count_malicious_workers()):
+            self._actions.send_event(DealingTimedOut())
+            for other in [item for item in self.dealings.values() if item.waiting_recipients]:
+                other.deadline = 0.0
+                self._check_dealing(other)
         return True
 
     def cancel_recipients(self, dealing: Dealing, sessions: Collection[Recipient]) -> None:
@@ -228,7 +234,10 @@ class DealingState:
 
     def _get_quorum(self, count: int) -> int:
         """Return how many of `count` workers to wait for: all but a tenth of the fleet, and at least half."""
-        return max(count - math.ceil(MALICIOUS_FRACTION * len(self._sessions)), math.ceil(count / 2))
+        return max(count - self._count_malicious_workers(), math.ceil(count / 2))
+
+    def _count_malicious_workers(self) -> int:
+        return math.ceil(MALICIOUS_FRACTION * len(self._sessions))
 
     def _get_index(self, session: Recipient) -> int:
         entry = self._directory.get_entry(session)

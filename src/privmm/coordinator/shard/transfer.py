@@ -111,6 +111,8 @@ class Dealing:
     """By tile, and in the order of `mac_keys`."""
     waiting_recipients: dict[Recipient, None] = field(default_factory=dict)
     """Those that pull from the dealers, once it is sealed."""
+    timeout_count: int = 0
+    """The recipients that have reported a failure after a long wait."""
     quorum: int = 0
     """The writable dealers that a tile waits for. Once it is sealed, the reports that the others wait for."""
     deadline: float = math.inf
