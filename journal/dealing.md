@@ -7,6 +7,8 @@ more workers gain nothing. The design of the algebra was given: slice a tile m w
 interpolate. Everything else was open. Models wrote and ran all of this, on a 32-core machine with a load of 30 to 190. So CPU times are
 high, and wall times are single runs.
 
+[Dealing at the night's size](dealing-at-full-size.md) continues this entry.
+
 ## Roofline of one full-size job
 
 K, P, L = 43, 1, 2; T = 30; 270 dealers; m = 180. `benchmarks/dealing_stages.py` gives the CPU-seconds. The floor is the multiply-adds at 1.5e11 a second,

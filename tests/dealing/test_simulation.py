@@ -120,7 +120,7 @@ def test_two_turnovers_of_the_fleet_at_most_double_the_share_bytes():
     for replaced_count in (0, 5):
         cluster = SimulatedCluster(Settings(2, 2, data_path="dealt"), [PROFILE] * 20)
         for index in range(9):
-            cluster.run_jobs([SimulatedJob(f"a{index}", b, (400, 1000, 1000)) for b in ("b0", "b1")])
+            cluster.run_jobs([SimulatedJob(f"a{index}", b, (100, 200, 200)) for b in ("b0", "b1")])
             for key in [key for key, worker in cluster.workers.items() if worker.is_connected][
                 :replaced_count
             ]:
