@@ -43,6 +43,7 @@ On 300 cold and saturated local workers, 14 dealings had no fallback, and recipi
 - **A pause in each shard** was the first answer to a partition. Every shard then paid for its own lesson: two or three slow jobs with two shards. The scheduler now pauses the fleet, and collecting with it.
   Failures within 3 s do not count, since they cost no wait.
 - **Evaluating ahead only within free memory** took the old 16 MB from a dealer whose memory is full, which is when queues are deepest. It now has the larger of the two.
+- **A job's status could lack its dealings' bytes**, which failed a test on a cold cluster. A shard reported them once 90% of the recipients had their tiles, and a small job needs fewer. It now reports each recipient.
 
 ## Not built
 

@@ -67,6 +67,16 @@ def test_honest_dealers_send_no_spare_subshare_within_their_memory(memory_bytes,
     assert sum(event.sent_bytes for event in counts) == mesh.totals.sent_bytes
 
 
+def test_traffic_is_reported_before_a_job_can_end_with_its_first_recipients():
+    mesh = Mesh()
+    for worker in mesh.workers[8:]:
+        worker.shard_latency_s = 1
+    mesh.order_share(dealers=mesh.workers[:8])
+    mesh.run_until(lambda: mesh.totals.peer_bytes)
+    assert sum(event.peer_bytes for event in mesh.events) == mesh.totals.peer_bytes
+    assert sum(event.sent_bytes for event in mesh.events) == mesh.totals.sent_bytes
+
+
 @pytest.mark.parametrize("change", [flip_bit, lambda payload: np.full(payload.nbytes, 255, np.uint8).data])
 def test_wrong_dealers_are_located_reported_and_then_ignored(change):
     mesh = Mesh()

@@ -159,9 +159,7 @@ class DealingState:
             self._fall_back(dealing.transfer, [session], dealing.mask)
             dealing.timeout_count += self._actions.get_time() > dealing.sealed_at + _STALL_TIMEOUT_S
         else:
-            size_bytes = dealing.slicing.threshold * dealing.subshare_size_bytes
-            dealing.counters.peer_bytes += size_bytes
-            self._totals.peer_bytes += size_bytes
+            self._report_traffic(dealing, dealing.slicing.threshold * dealing.subshare_size_bytes)
         self._remove_recipient(dealing, session)
         if dealing.timeout_count > max(len(dealing.mac_keys) / 2, self._count_malicious_workers()):
             self._actions.send_event(DealingTimedOut())
@@ -201,7 +199,6 @@ class DealingState:
             elapsed_s = self._actions.get_time() - dealing.sealed_at
             timeout_s = _get_timeout(dealing.transfer, _STRAGGLER_TIMEOUT_S)
             dealing.deadline = dealing.sealed_at + _STRAGGLER_FACTOR * elapsed_s + timeout_s
-            self._report_traffic(dealing)  # The job may end before the stragglers do.
 
     def _check_dealing(self, dealing: Dealing) -> None:
         """Dealers know no expiry, so the dealing of an expired or deleted sharing must close."""
@@ -227,10 +224,12 @@ class DealingState:
         self._actions.send_event(PeerTrafficCounted(transfer.command.run.run_id, size_bytes))
         self._send_directly(transfer, sessions, mask)
 
-    def _report_traffic(self, dealing: Dealing) -> None:
-        counters, dealing.counters = dealing.counters, Counters()
+    def _report_traffic(self, dealing: Dealing, peer_bytes: int = 0) -> None:
+        """Call for each recipient, since a job may end with the first few."""
         run_id = dealing.transfer.command.run.run_id
-        self._actions.send_event(PeerTrafficCounted(run_id, counters.sent_bytes, 0, counters.peer_bytes))
+        self._totals.peer_bytes += peer_bytes
+        self._actions.send_event(PeerTrafficCounted(run_id, dealing.unreported_bytes, 0, peer_bytes))
+        dealing.unreported_bytes = 0
 
     def _get_quorum(self, count: int) -> int:
         """Return how many of `count` workers to wait for: all but a tenth of the fleet, and at least half."""

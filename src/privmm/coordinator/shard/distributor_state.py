@@ -389,7 +389,7 @@ class DistributorState:
             if session not in dealing.dealers:
                 return
             session.send_payload(DealerTile(dealing.id, is_rate_lower_bound), payload)
-            dealing.counters.sent_bytes += payload.nbytes
+            dealing.unreported_bytes += payload.nbytes
         else:
             session.send_payload(Tile(transfer.share, transfer.tile_index, is_rate_lower_bound), payload)
         self._totals.sent_bytes += payload.nbytes

@@ -14,7 +14,6 @@ import msgspec
 from privmm.coding.geometry import SharingGeometry, Slicing
 from privmm.coordinator.shard.privacy_gate import CertifiedSession, PrivacyGate
 from privmm.protocol.commands import Message, SendSegment
-from privmm.protocol.counters import Counters
 from privmm.protocol.specs import ShareSpec
 
 
@@ -118,8 +117,8 @@ class Dealing:
     deadline: float = math.inf
     """Of the wait for dealers, and then for recipients."""
     sealed_at: float = math.inf
-    counters: Counters = field(default_factory=Counters)
-    """The traffic that the scheduler does not know of yet."""
+    unreported_bytes: int = 0
+    """Sent to the dealers, and not yet known to the scheduler."""
 
     def __post_init__(self) -> None:
         self.mask = (1 << self.positions.stop) - (1 << self.positions.start)
