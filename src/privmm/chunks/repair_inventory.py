@@ -37,7 +37,7 @@ class Inventory:
         self._store = context.chunks.store
         self._index = get_chunk_index(context.catalog)
         self._on_missing = on_missing
-        self._unchecked_ids: set[str] = set()
+        self.unchecked_ids: set[str] = set()
         self._registration_revision = UNLISTED_REVISION
         self._next_listing_at = self._next_probe_at = 0.0
         self._publication_lock = asyncio.Lock()
@@ -66,7 +66,7 @@ class Inventory:
                 self.disk_error, self._registration_revision = str(error), UNLISTED_REVISION
             else:
                 if self.disk_error:
-                    self._unchecked_ids |= self.missing_ids
+                    self.unchecked_ids |= self.missing_ids
                 self.disk_error = ""
             self._next_probe_at = time.monotonic() + PROBE_INTERVAL_S
         if self.disk_error:
@@ -78,9 +78,6 @@ class Inventory:
     def mark_repaired(self, chunk_id: str) -> None:
         self.missing_ids.discard(chunk_id)
         self._observe_chunk(chunk_id)
-
-    def recheck_chunks(self, chunk_ids: Iterable[str]) -> None:
-        self._unchecked_ids.update(chunk_ids)
 
     async def scrub_disk(self) -> None:
         """Read every held chunk once, slowly. The store reports a bad copy, as on any read."""
@@ -104,13 +101,13 @@ class Inventory:
         if revision != self._registration_revision or time.monotonic() > self._next_listing_at:
             held_ids = set(self._get_held_ids())
             file_ids = await self._store.list_chunks()
-            self._unchecked_ids |= held_ids - file_ids
+            self.unchecked_ids |= held_ids - file_ids
             self.unheld_ids |= (file_ids - held_ids) & self._index.references.keys()
             self._next_listing_at = time.monotonic() + INVENTORY_INTERVAL_S
         corrupt_ids = set(await self._store.pop_corrupt_ids())
-        self._unchecked_ids |= corrupt_ids
-        if self._unchecked_ids:
-            chunk_ids, self._unchecked_ids = self._unchecked_ids, set()
+        self.unchecked_ids |= corrupt_ids
+        if self.unchecked_ids:
+            chunk_ids, self.unchecked_ids = self.unchecked_ids, set()
             absent_ids = chunk_ids - (await self._store.get_sizes(chunk_ids, skips_errors=True)).keys()
             missing_ids = (absent_ids | corrupt_ids) & self._get_held_ids()
             self.missing_ids -= chunk_ids
@@ -137,7 +134,7 @@ class Inventory:
     def _observe_chunk(self, chunk_id: str) -> None:
         # A new reference needs a check too: the disk may have been replaced between the write and the commit.
         if chunk_id in self._get_held_ids():
-            self._unchecked_ids.add(chunk_id)
+            self.unchecked_ids.add(chunk_id)
         else:
             self.missing_ids.discard(chunk_id)
             if chunk_id in self._index.references:

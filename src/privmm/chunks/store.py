@@ -240,8 +240,9 @@ class ChunkStore:
 
     async def pop_corrupt_ids(self) -> list[str]:
         """Return the IDs of the copies that any process found corrupt or unreadable since the last call."""
-        if chunk_ids := await self._run(_list_chunk_ids, self._corrupt_directory):
-            await self._run(self._delete_files, self._corrupt_directory, chunk_ids)
+        chunk_ids = await self._run(_list_chunk_ids, self._corrupt_directory)
+        for chunk_id in chunk_ids:
+            await self._run((self._corrupt_directory / chunk_id).unlink, True)
         while self._corrupt_ids:
             chunk_ids.add(self._corrupt_ids.pop())
         return list(chunk_ids)
@@ -359,8 +360,3 @@ class ChunkStore:
                 if name.endswith(".tmp") and path.stat().st_mtime < time.time() - TEMPORARY_FILE_LIFETIME_S:
                     path.unlink()
         return chunk_ids
-
-    @staticmethod
-    def _delete_files(directory: Path, names: Iterable[str]) -> None:
-        for name in names:
-            (directory / name).unlink(missing_ok=True)

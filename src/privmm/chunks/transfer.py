@@ -30,6 +30,9 @@ from privmm.errors import InvalidInputError
 from privmm.metadata.records import Chunk, CoordinatorRecord
 
 
+__all__ = ["ChunkReceipt", "ChunkTransfer", "is_exact_cover"]
+
+
 def _intersect(first: Interval, second: Interval) -> Interval:
     return max(first[0], second[0]), min(first[1], second[1])
 

@@ -71,7 +71,7 @@ class Trimmer:
         self._store.marked_ids = frozenset(chunk.id for chunk in chunks)
         if verified_ids := await verify_holders(self._context, chunks):
             await self._store.delete({chunk_id: versions[chunk_id] for chunk_id in verified_ids})
-            self._inventory.recheck_chunks(verified_ids)
+            self._inventory.unchecked_ids.update(verified_ids)
             logger.info("surplus_copies_deleted", extra={"chunk_count": len(verified_ids)})
         self._store.marked_ids = frozenset()
 

@@ -58,7 +58,7 @@ def compute_tile_macs(
     slicing: Slicing, position: int, coefficients: Residues, points: Sequence[int], keys: Sequence[bytes]
 ) -> list[bytes]:
     """Return `compute_mac` of the tile of each of `points`. The encoded blocks stay in the CPU's cache."""
-    powers = _build_powers(tuple(points), tuple(slicing.exponents), slicing.prime_count)
+    powers = build_powers(tuple(points), tuple(slicing.exponents), slicing.prime_count)
     contexts = [_start_mac(key, position) for key in keys]
     for start in range(0, coefficients.shape[2], _MAC_BLOCK_LENGTH):
         block = coefficients[..., start : start + _MAC_BLOCK_LENGTH]
@@ -102,7 +102,7 @@ def deal_tile(
         slices[:, :, full_count, :remainder] = coefficients[..., size - remainder :]
     for prime_index, masks in enumerate(terms[:, slicing.slice_count :]):
         fill_uniform(prime_index, masks.reshape(-1))
-    powers = _build_powers(tuple(dealer_points), tuple(range(slicing.threshold)), prime_count)
+    powers = build_powers(tuple(dealer_points), tuple(range(slicing.threshold)), prime_count)
     return multiply_and_pack(powers, terms.reshape(prime_count, slicing.threshold, -1))
 
 
@@ -164,8 +164,9 @@ def _iterate_slices(slicing: Slicing) -> Iterator[tuple[int, slice]]:
     return zip(lengths, itertools.starmap(slice, bounds), strict=True)
 
 
-@lru_cache(maxsize=16)
-def _build_powers(points: tuple[int, ...], exponents: tuple[int, ...], prime_count: int) -> Residues:
+@lru_cache(maxsize=64)
+def build_powers(points: tuple[int, ...], exponents: tuple[int, ...], prime_count: int) -> Residues:
+    """Return the matrix that evaluates a sharing, or a dealing of it, at workers' points."""
     if not all(
         1 <= point <= MAX_POINT for point in points
     ):  # F(0, .) is a slice of f, and f(0) is plaintext.

@@ -7,19 +7,17 @@ computes the same bytes for a point, at any time.
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.coding.dealing import build_powers
 from privmm.coding.geometry import SharingGeometry
 from privmm.coding.masks import KEY_SIZE_BYTES, Purpose, fill_from_key
-from privmm.coding.parameters import Code, Side
 from privmm.field.crt import reduce_integers
 from privmm.field.gemm import multiply_and_pack
-from privmm.field.polynomial import build_vandermonde
-from privmm.field.primes import MAX_POINT, Bytes, Residues
+from privmm.field.primes import Bytes, Residues
 
 Integers = NDArray[np.signedinteger[Any]]
 
@@ -67,12 +65,6 @@ class Sharing(SharingGeometry):
 
     def encode_tile(self, coefficients: Residues, points: Sequence[int]) -> Bytes:
         """Return the packed share tile of each point, one a row."""
-        if not all(1 <= point <= MAX_POINT for point in points):  # f(0) is a plaintext block.
-            raise ValueError(f"every point must be from 1 to {MAX_POINT}")
-        powers = _build_powers(self.code, self.partition.side, tuple(points))
+        exponents = tuple(self.code.get_exponents(self.partition.side))
+        powers = build_powers(tuple(points), exponents, self.code.prime_count)
         return multiply_and_pack(powers, coefficients.reshape(*coefficients.shape[:2], -1))
-
-
-@lru_cache(maxsize=64)
-def _build_powers(code: Code, side: Side, points: tuple[int, ...]) -> Residues:
-    return build_vandermonde(points, code.get_exponents(side), code.prime_count)

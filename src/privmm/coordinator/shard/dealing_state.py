@@ -204,10 +204,8 @@ class DealingState:
         """Dealers know no expiry, so the dealing of an expired or deleted sharing must close."""
         if dealing.id not in self.dealings:
             return
-        sessions, is_live = (
-            list(dealing.waiting_recipients),
-            dealing.transfer.gate.is_live(self._actions.get_wall_time()),
-        )
+        sessions = list(dealing.waiting_recipients)
+        is_live = dealing.transfer.gate.is_live(self._actions.get_wall_time())
         if not sessions:
             self.close_dealing(dealing)
         elif is_live and self._actions.get_time() < dealing.deadline:
@@ -218,9 +216,8 @@ class DealingState:
             self.cancel_recipients(dealing, sessions)
 
     def _fall_back(self, transfer: Transfer, sessions: Collection[Recipient], mask: int) -> None:
-        size_bytes = (
-            len(sessions) * mask.bit_count() * transfer.share.packed_bytes // transfer.share.tile_count
-        )
+        tile_count = len(sessions) * mask.bit_count()
+        size_bytes = tile_count * transfer.share.packed_bytes // transfer.share.tile_count
         self._actions.send_event(PeerTrafficCounted(transfer.command.run.run_id, size_bytes))
         self._send_directly(transfer, sessions, mask)
 

@@ -185,9 +185,8 @@ class Transfer:
         if not (self.is_dealt and self.tile_size_bytes):
             masks = (mask for session, mask in self.awaited_tiles.items() if session.is_writable)
             return self.tile_size_bytes * sum(mask.bit_count() for mask in masks)
-        tile_count = self._merge_masks(self.awaited_tiles).bit_count() - len(
-            self.dealing.macs if self.dealing else ()
-        )
+        dealt_count = len(self.dealing.macs) if self.dealing else 0
+        tile_count = self._merge_masks(self.awaited_tiles).bit_count() - dealt_count
         slice_count = tile_count * self.geometry.coefficient_count * len(self.command.dealer_keys)
         return max(0, slice_count) * self.tile_size_bytes // self.command.slice_count
 

@@ -135,16 +135,9 @@ class Dealer(PeerRole):
         unsent_bytes = sum(
             len(item.subshares) * item.slicing.subshare_size_bytes for item in self.dealings.values()
         )
-        pulled = [
-            peer
-            for peer in dealing.pulls
-            if peer not in dealing.subshares and self._network.is_writable(peer)
-        ]
-        others = [
-            peer
-            for peer in dealing.unserved_indexes
-            if not (peer in dealing.subshares or peer in dealing.pulls)
-        ]
+        unevaluated = [peer for peer in dealing.unserved_indexes if peer not in dealing.subshares]
+        pulled = [peer for peer in unevaluated if peer in dealing.pulls and self._network.is_writable(peer)]
+        others = [peer for peer in unevaluated if peer not in dealing.pulls]
         peers = pulled[: 1 + _MAX_EVALUATED_BYTES // size_bytes]
         room_bytes = max(_MAX_EVALUATED_BYTES, self._free_bytes) - unsent_bytes
         max_count = min(_MAX_EVALUATED_BYTES, room_bytes) // size_bytes

@@ -183,7 +183,8 @@ class Recipient(PeerRole):
             self._end_dealing(dealing, messages.DealingFailed(dealing.sealed.dealing_id))
         elif count and len(dealing.awaited_rows) <= max_liar_count and not dealing.is_hedging:
             dealing.is_hedging = True
-            self._set_timer(dealing, self._get_hedge_delay(dealing))
+            elapsed_s = self._network.get_time() - dealing.started_at
+            self._set_timer(dealing, _MIN_HEDGE_S + _HEDGE_FRACTION * elapsed_s)
 
     def _run_timer(self, dealing: _Dealing) -> None:
         now, timeout_s = self._network.get_time(), dealing.sealed.stall_timeout_s
@@ -228,9 +229,6 @@ class Recipient(PeerRole):
             self._store.send_report(PeerReport(sorted(self._unreported_names)[:MAX_REPORTED_PEER_COUNT]))
             self._unreported_names.clear()
         self._start_dealings()
-
-    def _get_hedge_delay(self, dealing: _Dealing) -> float:
-        return _MIN_HEDGE_S + _HEDGE_FRACTION * (self._network.get_time() - dealing.started_at)
 
     def _set_timer(self, dealing: _Dealing, delay_s: float) -> None:
         if dealing.timer:
