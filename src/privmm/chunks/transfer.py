@@ -29,7 +29,6 @@ from privmm.chunks.statistics import ChunkReceipt
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import Chunk, CoordinatorRecord
 
-
 __all__ = ["ChunkReceipt", "ChunkTransfer", "is_exact_cover"]
 
 
