@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from privmm.client import upload
 from privmm.client.batch import joint_upload, shared_matrices
 from privmm.client.upload import ChunkSender
 from tests.waiting import wait_until
@@ -20,7 +21,9 @@ WEIGHTS = {f"w{index}": GENERATOR.integers(-99, 99, (10, 2), np.int16) for index
 def sent_chunks(monkeypatch):
     """Counts the cohort's chunks of each part. It has 7 row blocks of 2 chunks."""
     monkeypatch.setattr(shared_matrices, "MIN_JOINT_UPLOAD_BYTES", 1)
-    monkeypatch.setattr(joint_upload, "choose_chunk_shape", lambda *arguments: (10, 5))
+    monkeypatch.setattr(
+        upload, "choose_chunk_shape", lambda rows, columns, *_: (10, 5) if columns == 10 else (rows, columns)
+    )
     counts, send_chunk = Counter(), ChunkSender.send_chunk
     upload_matrix, add_slice = joint_upload.JointUpload.upload_matrix, joint_upload.JointUpload._add_slice
     answered = {index: threading.Event() for index in range(3)}
@@ -30,17 +33,17 @@ def sent_chunks(monkeypatch):
         counts[sender._connection] += values.shape == (10, 5)
         send_chunk(sender, values, *arguments)
 
-    def upload_once_all_run(upload, name):
-        wait_until(lambda: len(upload.list_running_parts()) == 3)
-        return upload_matrix(upload, name)
+    def upload_once_all_run(joint, name):
+        wait_until(lambda: len(joint.list_running_parts()) == 3)
+        return upload_matrix(joint, name)
 
-    def record_answer(upload, *arguments):
-        answered[upload.part[0]].set()
-        return send_slices(upload, *arguments)
+    def record_answer(joint, *arguments):
+        answered[joint.part[0]].set()
+        return send_slices(joint, *arguments)
 
-    def add_answered_slice(upload, opened, index):
+    def add_answered_slice(joint, opened, index):
         assert answered[index].wait(60)
-        return add_slice(upload, opened, index)
+        return add_slice(joint, opened, index)
 
     monkeypatch.setattr(ChunkSender, "send_chunk", count_chunk)
     monkeypatch.setattr(joint_upload.JointUpload, "upload_matrix", upload_once_all_run)
@@ -70,10 +73,10 @@ def test_each_part_sends_one_slice(client, sent_chunks):
 def test_slices_of_parts_that_fail_are_sent_by_the_inviting_part(client, sent_chunks, monkeypatch):
     write_message = joint_upload.JointUpload._write_message
 
-    def fail_before_receipts(upload, name, message):
+    def fail_before_receipts(joint, name, message):
         if isinstance(message, list):
             raise ZeroDivisionError
-        write_message(upload, name, message)
+        write_message(joint, name, message)
 
     monkeypatch.setattr(joint_upload.JointUpload, "_write_message", fail_before_receipts)
     futures = start_parts(client, "failures")

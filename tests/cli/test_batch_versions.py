@@ -21,7 +21,7 @@ import xarray as xr
 import zarr
 
 from privmm import Job
-from privmm.client.batch import inputs, ledger, matrices, runner
+from privmm.client.batch import column_orders, inputs, ledger, matrices, runner
 from privmm.client.batch.ledger_store import STORE_NAME
 from privmm.client.formats.locations import FileStatus, LocalLocation
 
@@ -390,14 +390,14 @@ def test_cohort_whose_names_were_not_compared_is_not_scored(client, monkeypatch)
     frame = pd.DataFrame(VERSIONS[0], columns=["x", "y"])
     frame.to_parquet("b.parquet")
     frame[["y", "x"]].to_parquet("a.parquet")
-    check_pair = runner.OrderChecker.check_pair
+    check_pair = column_orders.OrderChecker.check_pair
 
     def check_during_outage(*arguments):
         with contextlib.ExitStack() as resources:
             resources.callback(shutil.move, shutil.move("a.parquet", "hidden"), "a.parquet")
             check_pair(*arguments)
 
-    monkeypatch.setattr(runner.OrderChecker, "check_pair", check_during_outage)
+    monkeypatch.setattr(column_orders.OrderChecker, "check_pair", check_during_outage)
     summary = client.run_batch({"a": "a.parquet", "b": "b.parquet"}, MODEL, "scores")
     assert "at different positions" in summary.failures["a__m.npy"]
 

@@ -3,13 +3,21 @@
 import asyncio
 import collections
 
+import aiohttp
 import pytest
 
+from privmm.chunks.http import TlsConnector
 from privmm.chunks.streams import HeldBlock
 from privmm.client.batch import block_reader
 from privmm.client.batch.block_reader import BlockReader, list_ranges
 from privmm.metadata.records import Chunk
+from privmm.protocol.identity import create_transport_context
 from tests.waiting import wait_until_async
+
+
+def create_reader(client):
+    connector = TlsConnector(create_transport_context(client.config.credential_directory), 60)
+    return BlockReader(aiohttp.ClientSession(connector=connector), 1 << 30)
 
 
 @pytest.mark.parametrize("has_waited", [False, True])
@@ -20,7 +28,7 @@ def test_the_read_ahead_spans_blocks_only_while_the_consumer_waits(client, monke
     async def measure_depth():
         chunk = Chunk("a.b", (0, 256), (0, 4096), 8, ("host:1",))
         [item] = list_ranges([HeldBlock(1, chunk.rows, chunk.columns, [chunk])], 0)
-        reader, tasks = BlockReader(client.config, 1 << 30), collections.deque()
+        reader, tasks = create_reader(client), collections.deque()
         async with reader.session:
             for _ in range(30):
                 while reader.has_room:
@@ -45,7 +53,7 @@ def test_silent_shard_costs_one_timeout_until_it_answers(client, monkeypatch):
         ]
         addresses = [f"127.0.0.1:{server.sockets[0].getsockname()[1]}" for server in servers]
         chunks = [Chunk("a.b", (0, 1), (0, 1), 8, (address,)) for address in addresses]
-        reader = BlockReader(client.config, 1 << 30)
+        reader = create_reader(client)
         async with reader.session:
             cancelled_read = asyncio.create_task(reader.read_frame(chunks[1]))
             await asyncio.sleep(0)

@@ -36,7 +36,7 @@ def test_region_with_a_hole_is_not_read(name, monkeypatch):
 
 
 def find_band(rectangles, row):
-    stream = BlockStream(None, None, "consumer", 0)
+    stream = BlockStream(None, "consumer", 0)
     stream._blocks = {"run": [HeldBlock(index, *rectangle, ()) for index, rectangle in enumerate(rectangles)]}
     return [(block.rows, block.columns) for block in stream._find_band("run", row, 4)]
 

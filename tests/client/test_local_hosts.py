@@ -2,7 +2,7 @@
 
 import asyncio
 
-from privmm.client.batch.local_hosts import LocalHosts
+from privmm.client.local_hosts import LocalHosts
 
 DOCUMENTATION_ADDRESS = "192.0.2.77"
 

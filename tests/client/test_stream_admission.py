@@ -12,7 +12,7 @@ async def test_product_waits_only_while_an_admitted_one_can_advance():
             await asyncio.sleep(0)
 
     watcher = types.SimpleNamespace(unsubscribe=lambda *arguments: None)
-    stream = BlockStream(types.SimpleNamespace(watcher=watcher), None, "consumer", 0)
+    stream = BlockStream(types.SimpleNamespace(watcher=watcher), "consumer", 0)
     admissions = [asyncio.create_task(stream.admit_job(run_id, 2)) for run_id in "abcde"]
     readers, admitted_counts = [], []
     for run_id in (None, "a", "b"):

@@ -101,7 +101,7 @@ def test_request_that_its_shard_never_got_is_abandoned_while_others_progress(
 ):
     """The first request is lost, as on a connection that a firewall has dropped."""
     reader = harness.connect().get_job(job.id)
-    session = reader._connection.transport.session
+    session = reader._connection.transport.chunks.session
     send, lost_urls = session._request, []
 
     async def lose_first_request(method, url, **options):

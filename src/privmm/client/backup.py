@@ -321,7 +321,7 @@ async def _upload_frame(transport: Transport, chunk_id: str, frame: Frame) -> tu
 
     async def upload(attempt: Attempt) -> tuple[str, ...]:
         async with send_request(
-            transport.session, attempt, "PUT", f"/restores/{chunk_id}", frame.size, frame=frame
+            transport.chunks.session, attempt, "PUT", f"/restores/{chunk_id}", frame.size, frame=frame
         ) as reply:
             return msgspec.json.decode(await reply.read(), type=tuple[str, ...])
 

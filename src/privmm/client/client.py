@@ -13,9 +13,7 @@ from privmm.client.core import CoreClient
 from privmm.client.formats import PathOrUrl
 from privmm.client.scoring.options import ScoringKeywords, ScoringOptions
 from privmm.client.temporary_inputs import explain_keywords, open_temporary_job
-from privmm.protocol.api import (
-    DEFAULT_DEADLINE_S,
-)
+from privmm.protocol.api import DEFAULT_DEADLINE_S
 
 
 class Client(CoreClient):

@@ -75,10 +75,13 @@ class Connection:
         path: str,
         reply_type: type[ResultT] | None,
         body: object = None,
-        query: Mapping[str, str] | None = None,
+        query: Mapping[str, object] | None = None,
         wait_s: float = 0.0,
+        timeout_s: float | None = None,
     ) -> ResultT:
-        return self.run(self.transport.request(method, path, reply_type, body, query, wait_s))
+        """The fields of `query` that are None are omitted."""
+        fields = {name: str(value) for name, value in (query or {}).items() if value is not None}
+        return self.run(self.transport.request(method, path, reply_type, body, fields, wait_s, timeout_s))
 
     def try_delete(self, paths: list[str], timeout_s: float | None = None) -> set[str]:
         """Delete temporary resources concurrently. They also expire, so a failure is no error.
@@ -128,5 +131,5 @@ class Connection:
         await asyncio.gather(*tasks, return_exceptions=True)
         # A graceful TLS shutdown would wait for a paused coordinator.
         with suppress(TimeoutError):
-            await asyncio.wait_for(self.transport.session.close(), 1.0)
+            await asyncio.wait_for(self.transport.close(), 1.0)
         self._loop.stop()

@@ -1,6 +1,7 @@
 """The calls on stored matrices and jobs, which `multiply` and batches are built on."""
 
 import contextlib
+import itertools
 import math
 import numbers
 import os
@@ -8,7 +9,7 @@ import secrets
 import threading
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, Self, Unpack
+from typing import Any, Self, TypedDict, Unpack
 
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -66,6 +67,17 @@ _MAX_QUEUE_TIME_S = 10.0
 """A busy coordinator answers after this time, before the attempt's timeout, and is then asked again."""
 
 UseCounts = Mapping[Matrix, int] | Mapping[str, int]
+
+
+class SubmitOptions(TypedDict, total=False):
+    """`submit` describes them, and `submit_pairs` has their defaults."""
+
+    deadline_s: float
+    result_ttl_s: float | None
+    expected_use_counts: UseCounts | None
+    tolerance: float | None
+    result_bits: int | None
+    match_by_position: bool
 
 
 def _estimate_submit_time(pairs: Sequence[tuple[Matrix, Matrix]]) -> float:
@@ -188,17 +200,7 @@ class CoreClient(ClusterOperations):
             )
 
     def submit(
-        self,
-        a: Matrix | str,
-        b: Matrix | str,
-        *,
-        deadline_s: float = DEFAULT_DEADLINE_S,
-        job_id: str | None = None,
-        result_ttl_s: float | None = None,
-        expected_use_counts: UseCounts | None = None,
-        tolerance: float | None = None,
-        result_bits: int | None = None,
-        match_by_position: bool = False,
+        self, a: Matrix | str, b: Matrix | str, *, job_id: str | None = None, **options: Unpack[SubmitOptions]
     ) -> Job:
         """Submit the product of two matrices, or matrix names. The job is acknowledged on return.
 
@@ -212,31 +214,15 @@ class CoreClient(ClusterOperations):
         A job whose product passes it fails.
         `match_by_position` accepts a table `b` whose row IDs hold none of the column names of `a`.
         """
-        [job] = self.submit_grid(
-            [a],
-            [b],
-            deadline_s=deadline_s,
-            job_ids=None if job_id is None else [job_id],
-            result_ttl_s=result_ttl_s,
-            expected_use_counts=expected_use_counts,
-            tolerance=tolerance,
-            result_bits=result_bits,
-            match_by_position=match_by_position,
-        )
-        return job
+        return self.submit_grid([a], [b], job_ids=None if job_id is None else [job_id], **options)[0]
 
     def submit_grid(
         self,
         a_list: Iterable[Matrix | str],
         b_list: Iterable[Matrix | str],
         *,
-        deadline_s: float = DEFAULT_DEADLINE_S,
         job_ids: Sequence[str] | None = None,
-        result_ttl_s: float | None = None,
-        expected_use_counts: UseCounts | None = None,
-        tolerance: float | None = None,
-        result_bits: int | None = None,
-        match_by_position: bool = False,
+        **options: Unpack[SubmitOptions],
     ) -> list[Job]:
         """Submit every pair, with `a_list` outermost. If one pair is invalid, none is submitted."""
         a_list, b_list = list(a_list), list(b_list)
@@ -244,16 +230,8 @@ class CoreClient(ClusterOperations):
         matrices = [self._resolve_matrix(item) for item in a_list + b_list]
         while True:
             try:
-                return self.submit_pairs(
-                    [(a, b) for a in matrices[: len(a_list)] for b in matrices[len(a_list) :]],
-                    deadline_s=deadline_s,
-                    job_ids=job_ids,
-                    result_ttl_s=result_ttl_s,
-                    expected_use_counts=expected_use_counts,
-                    tolerance=tolerance,
-                    result_bits=result_bits,
-                    match_by_position=match_by_position,
-                )
+                pairs = list(itertools.product(matrices[: len(a_list)], matrices[len(a_list) :]))
+                return self.submit_pairs(pairs, job_ids=job_ids, **options)
             except NotFoundError:  # An overwrite may have given a name to another matrix.
                 previous_ids = [matrix.id for matrix in matrices]
                 matrices = [self._resolve_matrix(item) for item in a_list + b_list]
@@ -338,8 +316,7 @@ class CoreClient(ClusterOperations):
 
     def list_products(self, **query: object) -> ProductList:
         """Return one page of the products of batches. `query` holds fields of ProductQuery."""
-        fields = {name: str(value) for name, value in query.items() if value is not None}
-        return self._connection.request("GET", create_path("products"), ProductList, query=fields)
+        return self._connection.request("GET", create_path("products"), ProductList, query=query)
 
     def get_job(self, job_id: str) -> Job:
         path = create_path("jobs", check_name("job_id", job_id))

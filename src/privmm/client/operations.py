@@ -68,10 +68,8 @@ class ClusterOperations:
 
     def _list_settled_workers(self) -> list[WorkerInfo]:
         """Like `list_workers`, but not during a failover, in which running workers seem offline."""
-        return self._connection.run(
-            self._connection.transport.request(
-                "GET", create_path("workers"), list[WorkerInfo], query={"settled": "true"}
-            )
+        return self._connection.request(
+            "GET", create_path("workers"), list[WorkerInfo], query={"settled": "true"}
         )
 
     def exclude_worker(self, name: str, reason: str = "excluded by an operator") -> None:
@@ -130,11 +128,8 @@ class ClusterOperations:
 
         `query` holds fields of OverviewQuery. `timeout_s` replaces the client's `retry_timeout_s`.
         """
-        fields = {name: str(value) for name, value in query.items() if value is not None}
-        return self._connection.run(
-            self._connection.transport.request(
-                "GET", create_path("overview"), Overview, query=fields, timeout_s=timeout_s
-            )
+        return self._connection.request(
+            "GET", create_path("overview"), Overview, query=query, timeout_s=timeout_s
         )
 
     def list_audit_events(self) -> list[AuditEvent]:

@@ -20,8 +20,10 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from privmm.chunks.http import TlsConnector
 from privmm.chunks.routing import SUSPICION_DURATION_S, SilentPeersError
 from privmm.chunks.transfer import ChunkTransfer
+from privmm.client.local_hosts import LocalHosts
 from privmm.client.retry_clock import RetryClock
 from privmm.config import ClientConfig, Endpoint
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
@@ -30,7 +32,7 @@ from privmm.metadata.records import CoordinatorRecord
 from privmm.protocol.access_versions import ACCESS_VERSION_HEADER, AccessVersionStore
 from privmm.protocol.api import REQUEST_ID_HEADER, ErrorReply
 from privmm.protocol.authorization import DATA_PATH_PATTERN
-from privmm.protocol.identity import create_client_context, load_certificate
+from privmm.protocol.identity import create_client_context, create_transport_context, load_certificate
 
 HEDGE_DELAY_S = 1.0
 ATTEMPT_TIMEOUT_S = 20.0
@@ -57,14 +59,6 @@ def create_path(*segments: str) -> str:
     return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
 
 
-class _Connector(aiohttp.TCPConnector):
-    def discard_idle_connections(self, host: str | None) -> None:
-        """A NAT that has silently dropped one connection to `host` has probably dropped all."""
-        for key, connections in self._conns.items():
-            for protocol, _ in connections if key.host == host else ():
-                protocol.abort()
-
-
 class Transport:
     def __init__(self, config: ClientConfig, retry_timeout_s: float) -> None:
         if not config.coordinators:
@@ -76,9 +70,13 @@ class Transport:
         self._check_expiry()
         context = create_client_context(config.credential_directory)
         self.access_versions = AccessVersionStore(config.credential_directory)
-        self._connector = _Connector(ssl=context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S)
-        self.session = aiohttp.ClientSession(connector=self._connector, read_bufsize=READ_BUFFER_BYTES)
-        self.chunks = ChunkTransfer(self.session)
+        connector = aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S)
+        self.session = aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES)
+        connector = TlsConnector(create_transport_context(config.credential_directory), KEEPALIVE_TIMEOUT_S)
+        self.chunks = ChunkTransfer(
+            aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES)
+        )
+        self._local_hosts = LocalHosts()
         self.chunks.router.silence_timeout_s = max(retry_timeout_s, MIN_SILENCE_TIMEOUT_S)
         self._endpoints = random.sample(config.coordinators, len(config.coordinators))
         """In order of preference: the last one that answered is first, and silent or failed ones are last."""
@@ -93,9 +91,12 @@ class Transport:
         """Avoid the coordinators that `other` has found silent. Any thread may call this."""
         self._endpoints, self._suspected_until = list(other._endpoints), dict(other._suspected_until)
 
-    def get_hosts(self) -> set[str]:
-        """Return the hosts of the profile's coordinators, and of those discovered since."""
-        return {endpoint.host for endpoint in self._endpoints}
+    def list_local_hosts(self) -> tuple[str, ...]:
+        """Return the coordinators' hosts that are so far known to be this machine."""
+        return self._local_hosts.select({endpoint.host for endpoint in self._endpoints})
+
+    async def close(self) -> None:
+        await asyncio.gather(self.session.close(), self.chunks.session.close())
 
     def set_coordinators(self, coordinators: Sequence[CoordinatorRecord]) -> None:
         self._discovered_at = time.monotonic()
@@ -165,7 +166,7 @@ class Transport:
                 if not task.cancel() and not task.cancelled():
                     task.exception()
         for endpoint in attempts.values():
-            self._connector.discard_idle_connections(endpoint.host)
+            self._discard_idle_connections(endpoint.host)
         details = dict.fromkeys(attempts.values(), "no answer") | causes
         listing = "; ".join(f"{item.host}:{item.port}: {cause}" for item, cause in details.items())
         raise ClusterUnavailableError(
@@ -203,6 +204,13 @@ class Transport:
     async def refresh_coordinators(self, timeout_s: float | None = None) -> None:
         path = create_path("coordinators")
         self.set_coordinators(await self.request("GET", path, list[CoordinatorRecord], timeout_s=timeout_s))
+
+    def _discard_idle_connections(self, host: str | None) -> None:
+        """A NAT that has silently dropped one connection to `host` has probably dropped all."""
+        for connector in filter(None, (self.session.connector, self.chunks.session.connector)):
+            for key, connections in connector._conns.items():
+                for protocol, _ in connections if key.host == host else ():
+                    protocol.abort()
 
     def _create_headers(self, lifetime_s: float) -> dict[str, str]:
         deadlines = [
@@ -245,7 +253,7 @@ class Transport:
                 content = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             if isinstance(error, TimeoutError):
-                self._connector.discard_idle_connections(url.raw_host)
+                self._discard_idle_connections(url.raw_host)
             raise _RetryableError(f"unreachable: {error or 'timeout'}") from error
         version = response.headers.get(ACCESS_VERSION_HEADER)
         if version and version != self.access_versions.last_version:

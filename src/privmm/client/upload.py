@@ -37,12 +37,11 @@ RENEWAL_PERIOD_S = UPLOAD_LIFETIME_S / 60
 class ChunkSender:
     """Sends chunks to an open upload, which may be another client's."""
 
-    def __init__(
-        self, connection: Connection, upload_id: str, value_bits: int, preferred_hosts: Collection[str]
-    ) -> None:
+    def __init__(self, connection: Connection, upload_id: str, value_bits: int, prefers_local: bool) -> None:
+        """With `prefers_local`, a coordinator on this machine gets the first copy of each chunk."""
         self.id = upload_id
         self._connection, self._transport = connection, connection.transport
-        self._value_bits, self._preferred_hosts = value_bits, preferred_hosts
+        self._value_bits, self._prefers_local = value_bits, prefers_local
         self._pending: deque[Future[ChunkReceipt]] = deque()
         self._receipts: list[ChunkReceipt] = []
 
@@ -55,12 +54,27 @@ class ChunkSender:
         """Start to send `values`, which must stay unchanged. Block while too many chunks are pending."""
         while self._pending and (len(self._pending) >= MAX_PENDING_CHUNK_COUNT or self._pending[0].done()):
             self._collect_receipt()
-        transfer = self._transport.retry_transfer(
-            lambda: self._transport.chunks.upload_chunk(
-                self.id, values, row_start, column_start, self._value_bits, self._preferred_hosts
+
+        async def upload_chunk() -> ChunkReceipt:
+            hosts = self._transport.list_local_hosts() if self._prefers_local else ()
+            return await self._transport.chunks.upload_chunk(
+                self.id, values, row_start, column_start, self._value_bits, hosts
             )
-        )
-        self._pending.append(self._connection.start(transfer))
+
+        self._pending.append(self._connection.start(self._transport.retry_transfer(upload_chunk)))
+
+    def send_blocks(
+        self, source: "UploadSource", is_selected: Callable[[int], bool] = lambda index: True
+    ) -> Iterator[IntegerMatrix]:
+        """Yield every row block of `source`, after starting to send it if its index `is_selected`."""
+        row_count, column_count = 0, source.column_count
+        height, width = choose_chunk_shape(source.row_count, column_count, source.value_bits, MAX_BLOCK_BYTES)
+        for index, block in enumerate(source.iterate_blocks(height)):
+            check_matrix_size((row_count + len(block), column_count), (height, width))
+            for column in range(0, column_count, width) if is_selected(index) else ():
+                self.send_chunk(block[:, column : column + width], row_count, column)
+            row_count += len(block)
+            yield block
 
     def wait_for_receipts(self) -> list[ChunkReceipt]:
         while self._pending:
@@ -80,9 +94,9 @@ class Upload(ChunkSender):
         value_bits: int,
         name: str | None,
         overwrite: bool,
-        preferred_hosts: Collection[str] = (),
+        prefers_local: bool = False,
     ) -> None:
-        super().__init__(connection, "", value_bits, preferred_hosts)
+        super().__init__(connection, "", value_bits, prefers_local)
         self._request = UploadRequest(None if name is None else check_name("name", name), overwrite)
         self._is_committed = False
 
@@ -186,18 +200,16 @@ def upload_source(
     overwrite: bool = False,
     public: bool = False,
     ttl_s: float | None = None,
-    preferred_hosts: Collection[str] = (),
+    prefers_local: bool = False,
     check_source: Callable[[], None] = lambda: None,
 ) -> Matrix:
     """`check_source` is called after the last read, and prevents the commit if it raises."""
     column_count = source.column_count
-    height, width = choose_chunk_shape(source.row_count, column_count, source.value_bits, MAX_BLOCK_BYTES)
-    with Upload(connection, source.value_bits, name, overwrite, preferred_hosts) as upload:
+    # Refuse an oversized matrix before its upload is opened.
+    choose_chunk_shape(source.row_count, column_count, source.value_bits, MAX_BLOCK_BYTES)
+    with Upload(connection, source.value_bits, name, overwrite, prefers_local) as upload:
         row_count, first_blocks = 0, []
-        for block in source.iterate_blocks(height):
-            check_matrix_size((row_count + len(block), column_count), (height, width))
-            for column in range(0, column_count, width):
-                upload.send_chunk(block[:, column : column + width], row_count, column)
+        for block in upload.send_blocks(source):
             row_count += len(block)
             if source.read_floats and row_count * column_count <= MAX_RESIDUAL_COUNT:
                 first_blocks.append(block)

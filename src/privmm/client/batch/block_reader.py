@@ -12,15 +12,12 @@ from yarl import URL
 
 from privmm.chunks.concurrency import FrameLimiter
 from privmm.chunks.format import CorruptChunkError, Frame, get_frame_size, verify_frame
-from privmm.chunks.http import TlsConnector, check_response, receive_frame
+from privmm.chunks.http import check_response, receive_frame
 from privmm.chunks.manifests import Manifest, split_rows
 from privmm.chunks.shared_frames import SHARED_FRAME_HEADER, read_shared_frame
 from privmm.chunks.streams import HeldBlock
 from privmm.chunks.transfer import ChunkTransfer
-from privmm.client.transport import KEEPALIVE_TIMEOUT_S, READ_BUFFER_BYTES
-from privmm.config import ClientConfig
 from privmm.metadata.records import Chunk
-from privmm.protocol.identity import create_transport_context
 
 READ_TIMEOUT_S = 10.0
 """For a connection, and between two parts of a response."""
@@ -69,11 +66,8 @@ class BlockReader(ChunkTransfer):
     coordinators. It shrinks while the consumer is the limit.
     """
 
-    def __init__(self, config: ClientConfig, max_read_ahead_bytes: int) -> None:
-        connector = TlsConnector(create_transport_context(config.credential_directory), KEEPALIVE_TIMEOUT_S)
-        super().__init__(
-            aiohttp.ClientSession(connector=connector, read_bufsize=READ_BUFFER_BYTES), _MAX_READ_COUNT
-        )
+    def __init__(self, session: aiohttp.ClientSession, max_read_ahead_bytes: int) -> None:
+        super().__init__(session, _MAX_READ_COUNT)
         self._host_limiter = FrameLimiter(_FRAME_COUNT, _HOST_FRAME_COUNT)
         self._max_limit_bytes = max_read_ahead_bytes
         self._limit_bytes, self._size_bytes, self._read_count = _MIN_READ_AHEAD_BYTES, 0, 0

@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Generator, Iterator
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.batch.streamed_job import RepeatedReadError
@@ -15,6 +16,10 @@ class ConsumerJob(Job):
 
     product_error: Exception | None = None
     """The last error that reading the product raised."""
+
+    def result(self, timeout: float | None = None, *, as_float: bool = False) -> NDArray[Any]:
+        blocks = list(self.iterate_blocks(timeout, as_float=as_float))
+        return np.concatenate(blocks) if blocks else np.empty(self.shape, float if as_float else np.int64)
 
     @contextlib.contextmanager
     def _record_error(self) -> Iterator[None]:

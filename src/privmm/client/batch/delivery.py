@@ -11,22 +11,20 @@ from typing import NamedTuple, cast
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import JobBudget, get_result_size
 from privmm.client.batch.consumer_job import ConsumerJob
+from privmm.client.batch.context import BatchContext
 from privmm.client.batch.detachable_job import DetachableJob
-from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.matrices import split_variant
 from privmm.client.batch.options import BatchProduct
 from privmm.client.batch.packed_job import PackedJob, PackScores
 from privmm.client.batch.packs import PackedProduct
-from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.batch.plan import Product
 from privmm.client.batch.spool import Spool, create_spool, translate_denied_replacement
 from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.batch.top_scores import save_top_scores
-from privmm.client.core import CoreClient
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.suffixes import TEXT_SUFFIXES
 from privmm.client.job import Job
-from privmm.client.scoring.preparation import Preparer
 from privmm.client.threads import ThreadPool
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, JobFailedError
@@ -52,18 +50,10 @@ class Delivery(NamedTuple):
 class Deliverer:
     """Thread-safe."""
 
-    def __init__(
-        self,
-        client: CoreClient,
-        plan: BatchPlan,
-        ledger: Ledger,
-        preparer: Preparer,
-        budget: JobBudget,
-        record_return: Callable[[], None],
-    ) -> None:
-        self._budget, self._record_return = budget, record_return
-        self._client, self._plan, self._ledger, self._preparer = client, plan, ledger, preparer
-        self._free_bytes, self._lock = plan.options.client_memory // 4, threading.Lock()
+    def __init__(self, context: BatchContext, budget: JobBudget, record_return: Callable[[], None]) -> None:
+        self._client, self._plan, self._ledger = context.client, context.plan, context.ledger
+        self._preparer, self._budget, self._record_return = context.preparer, budget, record_return
+        self._free_bytes, self._lock = self._plan.options.client_memory // 4, threading.Lock()
 
     def deliver_job(self, product: Product, job: Job) -> dict[Product, Delivery]:
         """Deliver a job that streams or has ended. After an exception the job remains, for a rerun."""

@@ -9,11 +9,10 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Generator, Iterator
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from privmm.chunks.labels import Labels
 from privmm.chunks.manifests import Manifest
@@ -128,10 +127,6 @@ class DetachableJob(ConsumerJob):
             if isinstance(self.cluster_job, StreamedJob) and not self.is_detached:
                 return self.cluster_job.acknowledge()
         return self.get_status()
-
-    def result(self, timeout: float | None = None, *, as_float: bool = False) -> NDArray[Any]:
-        blocks = list(self.iterate_blocks(timeout, as_float=as_float))
-        return np.concatenate(blocks) if blocks else np.empty(self.shape, float if as_float else np.int64)
 
     @contextlib.contextmanager
     def _use_cluster_job(self) -> Iterator[None]:

@@ -12,16 +12,14 @@ import numpy as np
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import get_result_size
-from privmm.client.batch.column_orders import OrderChecker
+from privmm.client.batch.context import BatchContext
 from privmm.client.batch.inputs import Input
 from privmm.client.batch.ledger import Ledger
-from privmm.client.batch.link_checks import find_link_refusals
 from privmm.client.batch.local_costs import estimate_local_product
 from privmm.client.batch.packs import open_input, pack_products
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.core import CoreClient
 from privmm.client.scoring.factors import iterate_blocks
-from privmm.client.scoring.preparation import Preparer
 from privmm.client.transport import create_path
 from privmm.client.upload import UploadSource
 from privmm.coding.parameters import Layout, divide_up
@@ -128,11 +126,11 @@ def _replace_infinity(duration_s: float, job: Estimate) -> float:
 class _Estimator:
     """Adds up the planner's estimates. All parts are assumed to be of this size, and to run together."""
 
-    def __init__(self, client: CoreClient, plan: BatchPlan, estimate: BatchEstimate) -> None:
-        self._connection, self._plan, self._estimate = client._connection, plan, estimate
+    def __init__(self, context: BatchContext, estimate: BatchEstimate) -> None:
+        self._context, self._plan, self._preparer = context, context.plan, context.preparer
+        self._estimate, client = estimate, context.client
         self._status = client.get_cluster_status()
         self._fleet = client._connection.request("GET", create_path("fleet"), FleetSummary)
-        self._preparer = Preparer(client._connection, plan.scoring, plan.features, plan.weights)
         self._inputs: dict[tuple[Input, str], _Description] = {}
         self._jobs: list[Estimate] = []
         self._read_s = 0.0
@@ -140,7 +138,7 @@ class _Estimator:
 
     def add_products(self, missing: Sequence[Product]) -> None:
         started_at = time.process_time()
-        products = pack_products(missing, self._preparer, OrderChecker(self._connection, self._plan))
+        products = pack_products(self._context, missing)
         self._read_s += time.process_time() - started_at
         use_counts = self._plan.count_uses(products)
         for product in products:
@@ -252,9 +250,8 @@ def estimate_batch(plan: BatchPlan, client: CoreClient) -> BatchEstimate:
         skipped_count=len(plan.products) - len(products),
         failures=dict(plan.input_failures),
     )
-    estimator = _Estimator(client, plan, estimate)
-    refusals = ledger.find_refusals(products, estimator._preparer.get_variant)
-    refusals |= find_link_refusals(client._connection, plan, products)
+    context = BatchContext(client, plan, ledger)
+    estimator, refusals = _Estimator(context, estimate), context.find_refusals(products)
     estimate.failures |= {item.output_name: cause for item, cause in refusals.items()}
     estimator.add_products([product for product in products if product not in refusals])
     if estimate.plans:

@@ -14,13 +14,13 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
-from privmm.chunks.manifests import Matrix, choose_chunk_shape
+from privmm.chunks.manifests import Matrix
 from privmm.chunks.statistics import ChunkReceipt
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.matrices import LIFETIME_S, get_stored_size
 from privmm.client.core import CoreClient
 from privmm.client.pairing import read_manifest
-from privmm.client.upload import MAX_BLOCK_BYTES, ChunkSender, Upload, UploadSource
+from privmm.client.upload import ChunkSender, Upload, UploadSource
 from privmm.errors import PrivmmError
 from privmm.protocol.batch_api import PartStatus
 
@@ -39,7 +39,6 @@ class JointUpload:
     client: CoreClient
     item: Input
     part: tuple[int, int]
-    local_hosts: list[str]
     open_source: Callable[[], AbstractContextManager[UploadSource]]
     create_name: Callable[..., str]
     """Returns the name of the message that its arguments identify."""
@@ -52,7 +51,7 @@ class JointUpload:
         indexes = {part.index for part in self.list_running_parts()} - {self.part[0]}
         with (
             self.open_source() as source,
-            Upload(self.client._connection, source.value_bits, name, False, self.local_hosts) as upload,
+            Upload(self.client._connection, source.value_bits, name, False, prefers_local=True) as upload,
         ):
             self._write_message(self.create_name("invitation"), _Invitation(upload.id, indexes))
             row_count = self._send_slices(upload, source, set(range(self.part[1])) - indexes)
@@ -74,21 +73,16 @@ class JointUpload:
         upload_id = self._answered_upload_id = invitation.upload_id
         if index in invitation.part_indexes:
             with self.claim_upload(compute_key(upload_id, index)), self.open_source() as source:
-                sender = ChunkSender(self.client._connection, upload_id, source.value_bits, self.local_hosts)
+                sender = ChunkSender(
+                    self.client._connection, upload_id, source.value_bits, prefers_local=True
+                )
                 self._send_slices(sender, source, [index])
                 self.item.verify_key()
                 self._write_message(self.create_name(upload_id, index), sender.wait_for_receipts())
 
     def _send_slices(self, sender: ChunkSender, source: UploadSource, indexes: Collection[int]) -> int:
         """Return the row count of `source`."""
-        row_count, column_count = 0, source.column_count
-        height, width = choose_chunk_shape(source.row_count, column_count, source.value_bits, MAX_BLOCK_BYTES)
-        for block_index, block in enumerate(source.iterate_blocks(height)):
-            if block_index % self.part[1] in indexes:
-                for column in range(0, column_count, width):
-                    sender.send_chunk(block[:, column : column + width], row_count, column)
-            row_count += len(block)
-        return row_count
+        return sum(map(len, sender.send_blocks(source, lambda index: index % self.part[1] in indexes)))
 
     def _add_slice(self, upload: Upload, index: int) -> bool:
         """Wait while part `index` sends its slice. Return whether it has."""

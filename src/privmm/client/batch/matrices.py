@@ -12,14 +12,12 @@ from typing import NamedTuple
 
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
+from privmm.client.batch.context import BatchContext
 from privmm.client.batch.inputs import Input, compute_key
-from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.packs import open_input
-from privmm.client.batch.plan import BatchPlan, Product
-from privmm.client.core import CoreClient
+from privmm.client.batch.plan import Product
 from privmm.client.formats.names import format_names
 from privmm.client.labels import describe_lost_ids
-from privmm.client.scoring.preparation import Preparer
 from privmm.client.upload import UploadSource, upload_source
 from privmm.errors import InvalidInputError
 from privmm.protocol.batch_api import replace_unprintable
@@ -54,13 +52,11 @@ class Slot(NamedTuple):
 class BatchMatrices:
     """Serves a batch without parts. Thread-safe."""
 
-    def __init__(self, client: CoreClient, plan: BatchPlan, ledger: Ledger, preparer: Preparer) -> None:
+    def __init__(self, context: BatchContext) -> None:
+        self._client, self._plan, self._ledger = context.client, context.plan, context.ledger
+        self._preparer = context.preparer
         self.uploaded_sizes: list[int] = []
         self._names_by_notice: dict[str, list[str]] = {}
-        self.preparer = preparer
-        self._client = client
-        self._plan = plan
-        self._ledger = ledger
         self._matrices: dict[Slot, Matrix] = {}
         self._errors: dict[Slot, str] = {}
         self._slot_locks: dict[Slot, threading.Lock] = {}
@@ -82,7 +78,7 @@ class BatchMatrices:
     def find_slots(self, product: Product) -> tuple[Slot, Slot]:
         """Raise InvalidInputError if the features cannot be opened."""
         try:
-            variant = self.preparer.get_variant(product.features)
+            variant = self._preparer.get_variant(product.features)
         except InvalidInputError as error:
             raise InvalidInputError(_describe_error(product.features, error)) from error
         self._features_by_variant.setdefault(variant, product.features)
@@ -91,28 +87,23 @@ class BatchMatrices:
     def wait_for_window(self, group_index: int) -> None:
         """Return when the other parts leave room for the group."""
 
-    def sort_uploads(self, slots: Iterable[Slot]) -> list[Slot]:
-        return list(slots)
-
     def store_matrix(self, slot: Slot) -> None:
         """Make the matrix available to `get_matrix`, or its error to `get_error`."""
         # The models of a split pack are stored outside their group's turn, so two groups may store one.
         with self._slot_locks.setdefault(slot, threading.Lock()):
-            self._store_matrix(slot)
-
-    def _store_matrix(self, slot: Slot) -> None:
-        if slot in self._matrices or slot in self._errors:
-            return
-        try:
-            matrix = slot.item.source if isinstance(slot.item.source, Matrix) else self._obtain_matrix(slot)
-        except InvalidInputError as error:
-            self._errors[slot] = _describe_error(slot.item, error)
-        else:
-            if not self.preparer.mode.is_scaled:
-                self._ledger.record_rounding_error(slot.item, matrix.max_rounding_error)
+            if slot in self._matrices or slot in self._errors:
+                return
+            item = slot.item
+            try:
+                matrix = item.source if isinstance(item.source, Matrix) else self._obtain_matrix(slot)
+            except InvalidInputError as error:
+                self._errors[slot] = _describe_error(item, error)
+                return
+            if not self._preparer.mode.is_scaled:
+                self._ledger.record_rounding_error(item, matrix.max_rounding_error)
             self._matrices[slot] = matrix
-            if slot.item.side == "features":
-                self._record_notice(slot.item, matrix)
+            if item.side == "features":
+                self._record_notice(item, matrix)
 
     def list_notices(self) -> list[str]:
         return [
@@ -166,11 +157,7 @@ class BatchMatrices:
         return self._upload_input(slot, name, overwrite=True)
 
     def _open_slot(self, slot: Slot) -> contextlib.AbstractContextManager[UploadSource]:
-        return open_input(self.preparer, slot.item, self._features_by_variant[slot.variant])
-
-    def _choose_hosts(self, item: Input) -> list[str]:
-        """Return the coordinators that get the first copy. The default spreads it over all of them."""
-        return []
+        return open_input(self._preparer, slot.item, self._features_by_variant[slot.variant])
 
     def _upload_input(self, slot: Slot, name: str, overwrite: bool) -> Matrix:
         item = slot.item
@@ -182,7 +169,8 @@ class BatchMatrices:
                 overwrite=overwrite,
                 public=item.options["public"],
                 ttl_s=LIFETIME_S,
-                preferred_hosts=self._choose_hosts(item),
+                # The parts' weights fill their local disks evenly. A whole cohort would not.
+                prefers_local=self._plan.part_count > 1 and item.side == "weights",
                 check_source=item.verify_key,
             )
         self.uploaded_sizes.append(get_stored_size(matrix))

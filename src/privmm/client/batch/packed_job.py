@@ -90,10 +90,6 @@ class PackedJob(ConsumerJob):
     def _wait_for_manifest(self, timeout: float | None) -> Manifest:
         return self._scores.manifest
 
-    async def _read_rows(self, manifest: Manifest, rows: tuple[int, int]) -> NDArray[np.int64]:
-        blocks = [np.empty((0, self.shape[1]), np.int64), *self._iterate_blocks(manifest)]
-        return np.concatenate(blocks)[slice(*rows)]
-
     def _iterate_blocks(
         self, manifest: Manifest, first_row: int = 0
     ) -> Generator[NDArray[np.int64], None, None]:

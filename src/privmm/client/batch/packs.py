@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from privmm.chunks.labels import Labels
 from privmm.client.batch.column_orders import OrderChecker
+from privmm.client.batch.context import BatchContext
 from privmm.client.batch.inputs import Input
 from privmm.client.batch.plan import Product
 from privmm.client.scoring.layouts import Layout
@@ -106,13 +107,13 @@ def open_input(preparer: Preparer, item: Input, features: Input) -> Iterator[Upl
             yield source
 
 
-def pack_products(products: Sequence[Product], preparer: Preparer, checker: OrderChecker) -> list[Product]:
+def pack_products(context: BatchContext, products: Sequence[Product]) -> list[Product]:
     """Return one product for each job, in the order of `products`. This reads the small models."""
     products_by_cohort: dict[str, list[Product]] = {}
     for product in products:
         if not callable(product.weights.source):  # Its shape would cost a call, which may load all of it.
             products_by_cohort.setdefault(product.names[0], []).append(product)
-    packer = _Packer(preparer, checker)
+    packer = _Packer(context.preparer, context.order_checker)
     packed_products = {
         product: packed
         for candidates in products_by_cohort.values()

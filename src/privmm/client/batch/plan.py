@@ -95,6 +95,8 @@ class BatchPlan:
         all_products = self._list_products(*listings)
         self._check_outputs(all_products)
         self.features = list(dict.fromkeys(product.features for product in all_products))
+        self.uploader_indexes = {item: index % self.part_count for index, item in enumerate(self.features)}
+        """The part that uploads each left factor, if it is running."""
         used_weights = {product.weights for product in all_products}
         self.weights = list(dict.fromkeys(item for _, item in listings[1].inputs if item in used_weights))
         for item in (*self.features, *self.weights):

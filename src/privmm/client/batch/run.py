@@ -8,11 +8,10 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 
 from privmm.client.batch.budget import choose_result_limit, get_free_bytes, get_result_size
-from privmm.client.batch.column_orders import OrderChecker
+from privmm.client.batch.context import BatchContext
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.joint_upload import POLL_PERIOD_S
 from privmm.client.batch.ledger import Ledger, open_ledger
-from privmm.client.batch.link_checks import find_link_refusals
 from privmm.client.batch.local_costs import measure_blas_speed
 from privmm.client.batch.manifests import read_manifests
 from privmm.client.batch.matrices import BatchMatrices
@@ -28,7 +27,6 @@ from privmm.client.batch.write_lease import ConcurrentRunError, TakeoverError
 from privmm.client.core import CoreClient
 from privmm.client.formats import OUTPUT_SUFFIXES
 from privmm.client.formats.parallel import map_in_threads
-from privmm.client.scoring.preparation import Preparer
 from privmm.client.threads import ThreadPool
 from privmm.client.transport import NotFoundError, create_path
 from privmm.errors import ClusterUnavailableError, PrivmmError
@@ -62,18 +60,11 @@ def run_batch(plan: BatchPlan, connect: Connector, is_cluster_temporary: bool = 
 
 class _Run:
     def __init__(self, plan: BatchPlan, ledger: Ledger) -> None:
-        self._plan = plan
-        self._ledger = ledger
+        self._plan, self._ledger = plan, ledger
         self._lock = threading.Lock()
         self._finished_count = self._mac_count = 0
         self._summary = BatchSummary(
-            batch_id=ledger.batch_id,
-            succeeded_count=0,
-            computed_count=0,
-            skipped_count=0,
-            failures=dict(plan.input_failures),
-            ignored_paths=plan.ignored_paths,
-            elapsed_s=0.0,
+            batch_id=ledger.batch_id, failures=dict(plan.input_failures), ignored_paths=plan.ignored_paths
         )
         self.check_outputs()
 
@@ -146,29 +137,23 @@ class _Run:
             spooled = recover_spooled_products(ledger, self.missing)
             for product, spool in spooled.items():
                 report_delivery(product, Delivery(None, None, spool=spool))
-            preparer = Preparer(own_client._connection, plan.scoring, plan.features, plan.weights)
-            refusals = ledger.find_refusals(
-                (item for item in self.missing if item not in spooled), preparer.get_variant
-            )
-            refusals |= find_link_refusals(own_client._connection, plan, self.missing)
+            context = BatchContext(own_client, plan, ledger)
+            unspooled = [item for item in self.missing if item not in spooled]
+            refusals = context.find_refusals(unspooled)
             for product, cause in refusals.items():
                 report_delivery(product, Delivery(None, cause))
-            uncomputed = [item for item in self.missing if item not in spooled and item not in refusals]
-            order_checker = OrderChecker(own_client._connection, plan)
-            products = pack_products(uncomputed, preparer, order_checker)
+            products = pack_products(context, [item for item in unspooled if item not in refusals])
             reporter.update_progress(products_per_job=count_products_per_job(products))
             plan.fit_window(products, get_free_bytes(status))
             default_limit = choose_result_limit(status, plan.estimate_input_bytes(products))
             limit = plan.options.result_space
             limit = default_limit // plan.part_count if limit is None else limit
             matrices = (
-                SharedMatrices(own_client, plan, ledger, preparer, reporter, default_limit // 2)
+                SharedMatrices(context, reporter, default_limit // 2)
                 if plan.part_count > 1
-                else BatchMatrices(own_client, plan, ledger, preparer)
+                else BatchMatrices(context)
             )
-            BatchRunner(own_client, plan, ledger, matrices, order_checker, limit, report_delivery).run(
-                products
-            )
+            BatchRunner(context, matrices, limit, report_delivery).run(products)
         delete_shared_matrices(client, reporter.covered_batch_ids)
         summary.uploaded_bytes, summary.trusted_cpu_s = sum(matrices.uploaded_sizes), meter.cpu_s
         summary.notices = matrices.list_notices()

@@ -11,18 +11,16 @@ from contextlib import suppress
 
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import MAX_HELD_JOB_COUNT, JobBudget
-from privmm.client.batch.column_orders import OrderChecker
 from privmm.client.batch.consumer_calls import ConsumerCalls
+from privmm.client.batch.context import BatchContext
 from privmm.client.batch.delivery import Deliverer, Delivery
 from privmm.client.batch.inputs import Input, compute_key
-from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.matrices import LIFETIME_S, MAX_LABEL_LENGTH, BatchMatrices, Slot, create_name
 from privmm.client.batch.packs import PackedProduct
-from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.batch.plan import Product
 from privmm.client.batch.stream import BlockStream
 from privmm.client.batch.streamed_job import StreamedJob
 from privmm.client.connection import CLEANUP_TIMEOUT_S
-from privmm.client.core import CoreClient
 from privmm.client.job import Job
 from privmm.client.threads import ThreadPool, wait_for_futures
 from privmm.client.transport import NotFoundError
@@ -59,28 +57,19 @@ class BatchRunner:
 
     def __init__(
         self,
-        client: CoreClient,
-        plan: BatchPlan,
-        ledger: Ledger,
+        context: BatchContext,
         matrices: BatchMatrices,
-        order_checker: OrderChecker,
         result_limit_bytes: int,
         report_delivery: Callable[[Product, Delivery], None],
     ) -> None:
-        self._client = client
-        self._plan = plan
-        self._ledger = ledger
-        self._matrices = matrices
-        self._order_checker = order_checker
+        client, plan, ledger = context.client, context.plan, context.ledger
+        self._client, self._plan, self._ledger, self._matrices = client, plan, ledger, matrices
+        self._preparer, self._order_checker = context.preparer, context.order_checker
         self._budget = JobBudget()
         self._calls = ConsumerCalls(client, self._budget, plan)
-        self._deliverer = Deliverer(
-            client, plan, ledger, matrices.preparer, self._budget, self._calls.record_return
-        )
+        self._deliverer = Deliverer(context, self._budget, self._calls.record_return)
         self._consumer = Consumer(f"{ledger.id}-{plan.part_index}", result_limit_bytes)
-        self._stream = BlockStream(
-            client._connection, client.config, self._consumer.id, plan.options.client_memory // 4
-        )
+        self._stream = BlockStream(client._connection, self._consumer.id, plan.options.client_memory // 4)
         self._streams = ThreadPool(MAX_HELD_JOB_COUNT)
         """No job with a block waits for a thread, because that block can keep another from being computed."""
         self._report_to_caller = report_delivery
@@ -163,7 +152,7 @@ class BatchRunner:
 
     def _can_adopt_job(self, job: Job, product: Product, verify_key: Callable[[Input, str], None]) -> bool:
         """Its scores also depend on what this run reads: the offsets, and the column names of a pack."""
-        info, preparer = job.info, self._matrices.preparer
+        info, preparer = job.info, self._preparer
         if info.state in ("failed", "cancelled") or not info.is_checked or info.is_delivered:
             return False
         try:
@@ -213,29 +202,25 @@ class BatchRunner:
         self, products: Sequence[Product], unpacked: list[Product], end_turn: Callable[[], None]
     ) -> list[Product]:
         """Return the products whose inputs are valid, and add those of an invalid pack to `unpacked`."""
-        matrices = self._matrices
+        matrices, uploaders, part_index = self._matrices, self._plan.uploader_indexes, self._plan.part_index
         uploads = ThreadPool(_UPLOAD_THREAD_COUNT)
 
         def store_all(slots: Iterable[Slot]) -> None:
-            ordered = matrices.sort_uploads(dict.fromkeys(slots))
+            ordered = sorted(dict.fromkeys(slots), key=lambda slot: uploaders.get(slot.item) != part_index)
             _wait_for_all([uploads.submit(matrices.store_matrix, slot) for slot in ordered])
 
         def find_slots(product: Product) -> None:
             self._slots[product] = matrices.find_slots(product)
 
         def check_inputs(product: Product) -> None:
-            if (
-                (columns := product.features.axis)
-                and columns.unproven
-                and not isinstance(product, PackedProduct)
-            ):
+            is_checked = isinstance(product, PackedProduct)  # Its pairs were, before they were packed.
+            if not is_checked and (columns := product.features.axis) and columns.unproven:
                 self._order_checker.check_pair(*product.inputs)  # A misread header explains any other error.
             for slot in self._slots[product]:
                 if error := matrices.get_error(slot):
                     raise InvalidInputError(error)
-            if isinstance(product, PackedProduct):
-                return
-            self._order_checker.check_pair(*product.inputs)
+            if not is_checked:
+                self._order_checker.check_pair(*product.inputs)
 
         products = self._select_valid(products, find_slots)
         pairs = [self._slots[product] for product in products]
@@ -275,9 +260,7 @@ class BatchRunner:
         return self._matrices.get_matrix(features), self._matrices.get_matrix(weights)
 
     def _get_result_bits(self, product: Product) -> int | None:
-        return self._matrices.preparer.mode.get_result_bits(
-            *product.inputs, self._get_pair(product)[0].shape[1]
-        )
+        return self._preparer.mode.get_result_bits(*product.inputs, self._get_pair(product)[0].shape[1])
 
     def _submit_products(
         self, products: Sequence[Product], unpacked: list[Product], attempt_count: int = 1
@@ -352,17 +335,12 @@ class BatchRunner:
                 while waiting:
                     for run_id in connection.run(stream.wait_for_jobs(waiting)):
                         job = waiting.pop(run_id)
+                        product, executor = products_by_job[job], self._downloads
                         if run_id in stream.outcomes:
                             job._record_end(stream.outcomes[run_id])
-                            deliveries.append(
-                                self._downloads.submit(self._deliver_product, products_by_job[job], job)
-                            )
                         else:
-                            deliveries.append(
-                                self._streams.submit(
-                                    self._deliver_product, products_by_job[job], StreamedJob(job, stream)
-                                )
-                            )
+                            job, executor = StreamedJob(job, stream), self._streams
+                        deliveries.append(executor.submit(self._deliver_product, product, job))
                         deliveries[-1].add_done_callback(self._stop_after_error)
                 _wait_for_all(deliveries)
 

@@ -8,19 +8,16 @@ import contextlib
 import re
 import threading
 import time
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterator
 
 from privmm.chunks.manifests import Matrix
+from privmm.client.batch.context import BatchContext
 from privmm.client.batch.inputs import FileInput, Input, compute_key
 from privmm.client.batch.joint_upload import POLL_PERIOD_S, JointUpload
-from privmm.client.batch.ledger import Ledger
-from privmm.client.batch.local_hosts import list_local_hosts
 from privmm.client.batch.matrices import BatchMatrices, Slot, create_name, get_stored_size
-from privmm.client.batch.plan import BatchPlan
 from privmm.client.batch.reporting import PartReporter
 from privmm.client.core import CoreClient
 from privmm.client.formats.suffixes import get_suffix
-from privmm.client.scoring.preparation import Preparer
 from privmm.errors import InvalidInputError
 from privmm.protocol.batch_api import BatchStatus, PartStatus
 
@@ -46,28 +43,15 @@ def delete_shared_matrices(client: CoreClient, batch_ids: Collection[str]) -> No
 class SharedMatrices(BatchMatrices):
     """Up to `spare_bytes` of left factors are kept for parts that are not running."""
 
-    def __init__(
-        self,
-        client: CoreClient,
-        plan: BatchPlan,
-        ledger: Ledger,
-        preparer: Preparer,
-        reporter: PartReporter,
-        spare_bytes: int,
-    ) -> None:
-        super().__init__(client, plan, ledger, preparer)
-        self._reporter = reporter
-        self._spare_bytes = spare_bytes
-        self._prefix = f"batch-{ledger.batch_id}-"
-        self._uploaders = {item: index % plan.part_count for index, item in enumerate(plan.features)}
+    def __init__(self, context: BatchContext, reporter: PartReporter, spare_bytes: int) -> None:
+        super().__init__(context)
+        self._reporter, self._spare_bytes, plan = reporter, spare_bytes, context.plan
         self._group_indexes = {
             item: index for index, group in enumerate(plan.groups) for item in group.features
         }
         self._unfinished_groups = set(range(len(plan.groups)))
         self._claimed_keys: set[str] = set()
         self._lock = threading.Lock()
-        connection = client._connection
-        self._local_hosts = connection.run(list_local_hosts(connection.transport.get_hosts()))
 
     def wait_for_window(self, group_index: int) -> None:
         window, started_at = self._plan.window, time.monotonic()
@@ -78,9 +62,6 @@ class SharedMatrices(BatchMatrices):
                 _wait_for_next_poll(started_at)
             self._delete_released_matrices(self._client.get_batch_status(self._ledger.batch_id))
 
-    def sort_uploads(self, slots: Iterable[Slot]) -> list[Slot]:
-        return sorted(slots, key=lambda slot: self._uploaders.get(slot.item) != self._plan.part_index)
-
     def release_group(self, group_index: int) -> None:
         for item in self._plan.groups[group_index].features:
             self._forget_matrices(item)
@@ -90,7 +71,7 @@ class SharedMatrices(BatchMatrices):
         self._delete_released_matrices(self._reporter.send_report())
 
     def _obtain_matrix(self, slot: Slot) -> Matrix:
-        if (item := slot.item) not in self._uploaders:
+        if (item := slot.item) not in self._plan.uploader_indexes:
             return super()._obtain_matrix(slot)
         key = compute_key(item.name, slot.variant, item.key)
         name, joint_upload = self._create_shared_name(item, key), self._create_joint_upload(slot, key)
@@ -113,24 +94,19 @@ class SharedMatrices(BatchMatrices):
         return matrix
 
     def _create_shared_name(self, item: Input, key: str) -> str:
-        return create_name(self._prefix, item.name, f"{key}-{self._group_indexes[item]}")
-
-    def _choose_hosts(self, item: Input) -> list[str]:
-        """The parts' weights fill their local disks evenly. A whole cohort would not."""
-        return self._local_hosts if item.side == "weights" else []
+        return create_name(f"batch-{self._ledger.batch_id}-", item.name, f"{key}-{self._group_indexes[item]}")
 
     def _create_joint_upload(self, slot: Slot, key: str) -> JointUpload | None:
         """Every part reads all rows, which pays only while they are idle, and if a read decodes nothing."""
         item = slot.item
         is_raw = not isinstance(item, FileInput) or get_suffix(item.source) == ".npy"
         is_large = (item.size_bytes or 0) >= MIN_JOINT_UPLOAD_BYTES
-        if self._group_indexes[item] or not (is_raw and is_large) or self.preparer.is_active:
+        if self._group_indexes[item] or not (is_raw and is_large) or self._preparer.is_active:
             return None
         return JointUpload(
             client=self._client,
             item=item,
             part=self._plan.options.part,
-            local_hosts=self._local_hosts,
             open_source=lambda: self._open_slot(slot),
             create_name=lambda *fields: self._create_shared_name(item, compute_key(key, *fields)),
             claim_upload=self._claim_upload,
@@ -145,7 +121,8 @@ class SharedMatrices(BatchMatrices):
     def _is_left_to_other_part(self, item: Input, key: str, awaits_uploader: bool) -> bool:
         for part in self._list_running_parts():
             will_upload = (
-                part.index == self._uploaders[item] and part.progress.group_index <= self._group_indexes[item]
+                part.index == self._plan.uploader_indexes[item]
+                and part.progress.group_index <= self._group_indexes[item]
             )
             if part.index != self._plan.part_index and (
                 key in part.progress.claimed_keys or (awaits_uploader and will_upload)

@@ -14,10 +14,8 @@ import aiohttp
 from privmm.chunks.streams import HeldBlock, StreamPoll, StreamReply
 from privmm.chunks.transfer import is_exact_cover
 from privmm.client.batch.block_reader import BlockReader, RowRange, Rows, list_ranges
-from privmm.client.batch.local_hosts import LocalHosts
 from privmm.client.connection import Connection
 from privmm.client.transport import RETRY_DELAY_S, create_path
-from privmm.config import ClientConfig
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.protocol.api import JobInfo
 
@@ -31,10 +29,8 @@ _MIN_READ_ATTEMPT_COUNT = 5
 
 
 class BlockStream:
-    def __init__(
-        self, connection: Connection, config: ClientConfig, consumer_id: str, read_ahead_bytes: int
-    ) -> None:
-        self._connection, self._config, self._read_ahead_bytes = connection, config, read_ahead_bytes
+    def __init__(self, connection: Connection, consumer_id: str, read_ahead_bytes: int) -> None:
+        self._connection, self._read_ahead_bytes = connection, read_ahead_bytes
         self._path, self._session_id = create_path("consumers", consumer_id), secrets.token_hex(8)
         self._blocks: dict[str, list[HeldBlock]] = {}
         self._delivered_rows: dict[str, int] = {}
@@ -43,7 +39,6 @@ class BlockStream:
         self._starved_run_ids: set[str] = set()
         """The products whose readers wait for a block that the cluster has yet to compute."""
         self._lost_ids: set[int] = set()
-        self._local_hosts = LocalHosts()
         self._error: BaseException | None = None
         self._changed, self._has_news = asyncio.Event(), asyncio.Event()
         self._reader: BlockReader
@@ -52,9 +47,9 @@ class BlockStream:
 
     async def run(self) -> None:
         """Hold the lease until cancelled."""
-        self._reader = BlockReader(self._config, self._read_ahead_bytes)
+        self._reader = BlockReader(self._connection.transport.chunks.session, self._read_ahead_bytes)
         try:
-            async with self._reader.session, asyncio.TaskGroup() as tasks:
+            async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._follow_blocks())
                 tasks.create_task(self._report_progress())
         except* PrivmmError as errors:
@@ -215,7 +210,7 @@ class BlockStream:
             delivered_rows=self._delivered_rows,
             reading_run_ids=tuple(self._reading_run_ids),
             lost_block_ids=tuple(self._lost_ids),
-            local_hosts=self._local_hosts.select(self._connection.transport.get_hosts()),
+            local_hosts=self._connection.transport.list_local_hosts(),
             version=version,
             wait_s=wait_s,
         )

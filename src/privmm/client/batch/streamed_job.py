@@ -2,10 +2,6 @@
 
 import asyncio
 from collections.abc import Generator
-from typing import Any
-
-import numpy as np
-from numpy.typing import NDArray
 
 from privmm.chunks.manifests import Manifest
 from privmm.client.batch.block_reader import Rows
@@ -29,9 +25,6 @@ class StreamedJob(Job):
     def __init__(self, job: Job, stream: BlockStream) -> None:
         super().__init__(job._connection, job.info, job._owner)
         self._stream, self._is_read = stream, False
-
-    def result(self, timeout: float | None = None, *, as_float: bool = False) -> NDArray[Any]:
-        return np.concatenate(list(self.iterate_blocks(timeout, as_float=as_float)))
 
     def acknowledge(self) -> JobStatus:
         """Record that the product is durable here. Only then has the job succeeded."""

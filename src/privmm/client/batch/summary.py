@@ -18,10 +18,10 @@ class BatchSummary(msgspec.Struct, kw_only=True):
     """Counts are of this part's products. Costs are of this run."""
 
     batch_id: str
-    succeeded_count: int
+    succeeded_count: int = 0
     """`computed_count` plus `skipped_count`."""
-    computed_count: int
-    skipped_count: int
+    computed_count: int = 0
+    skipped_count: int = 0
     """The outputs that were already complete."""
     failures: dict[str, str]
     """The cause, by the name of an output or by the path of an input that is not a matrix."""
@@ -31,7 +31,7 @@ class BatchSummary(msgspec.Struct, kw_only=True):
     """The files in the output directory that are named like outputs, and are not from the present inputs."""
     notices: list[str] = []
     """Which of the computed scores have no row IDs, and why."""
-    elapsed_s: float
+    elapsed_s: float = 0.0
     uploaded_bytes: int = 0
     downloaded_bytes: int = 0
     """At 8 bytes an entry."""

@@ -15,10 +15,6 @@ class LocalHosts:
         return tuple(host for host, check in self._checks.items() if check.done() and check.result())
 
 
-async def list_local_hosts(hosts: Iterable[str]) -> list[str]:
-    return [host for host in hosts if await is_local_host(host)]
-
-
 async def is_local_host(host: str) -> bool:
     """A socket can bind only to an address of its own machine. No packet is sent."""
     try:
