@@ -6,7 +6,8 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from privmm.client.formats import parquet, spools, tables
+from privmm.client.formats import open_source, parquet, spools, tables
+from privmm.client.formats.values import FloatConverter
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
@@ -125,6 +126,26 @@ def test_wide_parquet_is_read_in_bands(tmp_path, monkeypatch, max_memory_bytes, 
     frame.to_parquet(path, row_group_size=20)
     with pytest.raises(InvalidInputError, match=r"row 38.*column 300 \('f300'\).*missing"):
         read_matrix(path, ignore_columns=["remark"])
+
+
+@pytest.mark.parametrize(
+    ("dtype", "fill_value", "spooled_dtype"),
+    [("float32", None, "float32"), ("float32", 0.1, "float64"), ("float64", None, "float64")],
+)
+def test_wide_parquet_is_spooled_as_float32_only_if_that_is_exact(
+    tmp_path, monkeypatch, dtype, fill_value, spooled_dtype
+):
+    dtypes, store_array = set(), spools.Spool.store_array
+    monkeypatch.setattr(
+        spools.Spool, "store_array", lambda spool, array: dtypes.add(array.dtype) or store_array(spool, array)
+    )
+    values = np.random.default_rng(0).normal(size=(5, 300)).astype(dtype)
+    values[0, 0] = 0 if fill_value is None else np.nan
+    pd.DataFrame(values).add_prefix("f").to_parquet(tmp_path / "a.parquet")
+    with open_source(tmp_path / "a.parquet", converter=FloatConverter(), fill_missing=fill_value) as source:
+        [block] = source.iterate_blocks(5)
+    np.testing.assert_array_equal(block, np.nan_to_num(values.astype(float), nan=0.1), strict=True)
+    assert dtypes == {np.dtype(spooled_dtype)}
 
 
 def test_wide_parquet_with_a_nested_column_or_no_rows(tmp_path):

@@ -4,7 +4,7 @@ from collections.abc import Generator, Iterator, Sequence
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from privmm.client.formats.source import READ_SIZE_BYTES, regroup_rows
 from privmm.client.formats.spools import SpooledArray
@@ -13,7 +13,9 @@ Band = Sequence[SpooledArray]
 """Consecutive rows of some columns."""
 
 
-def assemble_rows(bands: Sequence[Band], preferred_row_count: int) -> Generator[NDArray[Any]]:
+def assemble_rows(
+    bands: Sequence[Band], preferred_row_count: int, dtype: DTypeLike | None = None
+) -> Generator[NDArray[Any]]:
     """Yield the rows of the matrix whose columns `bands` partition."""
     # A file needs large reads. Smaller blocks stay in the cache, and the allocator reuses their pages.
     read_height = 1 + READ_SIZE_BYTES // max(1, sum(band[0][:1].nbytes for band in bands))
@@ -24,4 +26,4 @@ def assemble_rows(bands: Sequence[Band], preferred_row_count: int) -> Generator[
         return (array[row : row + read_height] for array in band for row in range(0, len(array), read_height))
 
     for parts in zip(*(regroup_rows(slice_band(band), height) for band in bands), strict=True):
-        yield np.concatenate(parts, axis=1)
+        yield np.concatenate(parts, axis=1, dtype=dtype)

@@ -138,10 +138,14 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
                 height = min(len(rows), _BAND_BATCH_ROW_COUNT)
                 for batch in arrow_reader.iter_batches(height, [group_index], indexes, use_threads=False):
                     batch_rows, row = range(row, row + batch.num_rows), row + batch.num_rows
-                    yield layout.convert_rows(converter, batch_rows, partial(get_values, batch), columns)
+                    block = layout.convert_rows(converter, batch_rows, partial(get_values, batch), columns)
+                    yield block.astype(np.float32) if is_narrow else block
                     if reader.sample_row_count and row >= rows.stop:
                         break
 
+        # A row group is spooled whole, so float32 halves its memory or its temporary file.
+        is_exact = all(np.can_cast(dtype, np.float32) for dtype in layout.groups) and not reader.substitutes
+        is_narrow = is_exact and converter.dtype.kind == "f"
         layout.add_row_ids(rows, partial(readers.read_column, group_index))
         columns = range(reader.column_count)
         ranges = [columns[start : start + band_width] for start in columns[::band_width]]
@@ -149,6 +153,6 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
         # Each thread opens a reader of its own, which a sample does not repay.
         map_bands = map if reader.sample_row_count else map_in_threads
         bands = list(map_bands(lambda band: list(map(spool.store_array, read_band(band))), ranges))
-        return assemble_rows(bands, preferred_row_count)
+        return assemble_rows(bands, preferred_row_count, converter.dtype)
 
     return reader.set_pass(metadata.num_rows, read_blocks)
