@@ -1,5 +1,9 @@
 import asyncio
 import contextlib
+import socket
+
+import msgspec
+import pytest
 
 from privmm.deploy.etcd.directory import MemberDirectory
 from privmm.deploy.etcd.log import LogPosition
@@ -21,6 +25,18 @@ async def start_election(cluster, node):
 
     await wait_until_async(is_waiting)
     return task
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="needs IPv6")
+async def test_waiting_member_on_the_ipv6_wildcard_answers_over_ipv4(tmp_path):
+    async with EtcdCluster(tmp_path) as cluster:
+        node = cluster.nodes[0]
+        config = msgspec.structs.replace(node.config, bind_host="::")
+        election = StartElection(
+            config, config.etcd, cluster.gateway, MemberDirectory(config, config.etcd.members)
+        )
+        async with election._serve_state():
+            assert await poll_peers(cluster.gateway, {node.name: node.client_url}) == {node.name: "running"}
 
 
 async def test_connection_that_outlives_the_wait_is_not_reused(tmp_path):

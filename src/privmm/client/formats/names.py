@@ -41,13 +41,6 @@ def format_row_ids(description: str, ids: Iterable[object], first_row: int = 0) 
     return labels
 
 
-def format_column_names(description: str, names: Iterable[object]) -> list[str]:
-    labels = list(names)
-    if any(label is None or label != label for label in labels):
-        raise InvalidInputError(f"{description} has a missing column name. Fill it in.")
-    return list(map(format_label, labels))
-
-
 def check_text_ids(
     ids: Sequence[str], id_name: str | None, options: ReadSettings, locate: Callable[[int], str]
 ) -> None:
@@ -66,7 +59,10 @@ def format_axis_labels(
     description: str, option_name: str, labels: Iterable[object], options: ReadSettings
 ) -> list[str]:
     if option_name == "column_names":
-        return format_column_names(description, labels)
+        labels = list(labels)
+        if any(label is None or label != label for label in labels):
+            raise InvalidInputError(f"{description} has a missing column name. Fill it in.")
+        return list(map(format_label, labels))
     row_ids = format_row_ids(description, labels)
     check_text_ids(row_ids, None, options, lambda row: f"{description}, row {row}")
     return row_ids

@@ -36,6 +36,7 @@ from privmm.metadata.checksums import CorruptRecordError
 from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Quorum, create_prefix_range
 from privmm.metadata.records import RetirementRecord
 from privmm.protocol.identity import create_server_context
+from privmm.protocol.tls_sockets import create_listener
 from privmm.runtime import cancel_tasks, start_tasks
 
 POLL_INTERVAL_S = 0.05
@@ -422,7 +423,9 @@ class StartElection:
         try:
             port = self._etcd.members[self._config.name].etcd_client_port
             context = create_server_context(self._etcd.credential_directory)
-            await web.TCPSite(runner, self._config.bind_host, port, ssl_context=context).start()
+            await web.SockSite(
+                runner, create_listener(self._config.bind_host, port), ssl_context=context
+            ).start()
             yield
         finally:
             has_ended = True

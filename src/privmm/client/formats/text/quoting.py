@@ -27,11 +27,8 @@ def convert_escapes(text: str, delimiter: str) -> str:
     """Spark and R escape a quote with a backslash. Double it instead, if only that gives a regular table."""
     if '\\"' not in text:
         return text
-    return min(text, _double_escaped_quotes(text), key=lambda version: _count_widths(version, delimiter))
-
-
-def _double_escaped_quotes(text: str) -> str:
-    return _ESCAPE_PATTERN.sub(lambda match: '""' if match[1] == '"' else match[0], text)
+    doubled = _ESCAPE_PATTERN.sub(lambda match: '""' if match[1] == '"' else match[0], text)
+    return min(text, doubled, key=lambda version: _count_widths(version, delimiter))
 
 
 def _count_widths(text: str, delimiter: str) -> float:
