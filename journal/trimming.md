@@ -1,7 +1,7 @@
 # Deleting lines without changing behavior
 
 `src/` had 67,519 lines and a limit of 63,000. The target was 2,200 lines from the readers and writers, the metadata store, hosted etcd, the local cluster, the API and the command line,
-which have about 22,000. Every format, documented behavior, stored record and protection had to stay. **The result is 466 lines, a fifth of the target.**
+which have about 22,000. Every format, documented behavior, stored record and protection had to stay. **The result is 470 lines, a fifth of the target.**
 
 ## What the tools found
 
@@ -26,6 +26,7 @@ which have about 22,000. Every format, documented behavior, stored record and pr
 | Hosted etcd and its client: one status request, one conditional put, and shared reply types. | -57 |
 | Local cluster: msgspec checks the ranges that `LocalOptions` declares. | -37 |
 | Supervisor and registration: one retry loop. | -20 |
+| Two helpers with one caller are inlined. | -4 |
 | `start_tasks`, `cancel_tasks` and `wait_until_set` in `runtime.py`, the moved retry loop, and two merged record modules | +22 |
 
 No test was deleted. `test_source_of_many_virtual_mappings_is_scanned_once` counted the calls of a function that is gone, and now counts those of another that each decoder calls once.
@@ -38,6 +39,25 @@ The old and the new readers each read 4,146 seeded cases: HDF5 datasets, half of
 `test_limit_of_a_virtual_dataset_precedes_the_range_of_its_sources` fails on the old code.
 
 An invalid number for `LocalCluster` has msgspec's wording. Its message still names the argument.
+
+With `bind_host = "::"`, a member that waited for a cold start listened on IPv6 only, so its IPv4 peers found it unreachable. It now uses the coordinator's dual-stack listener.
+`test_waiting_member_on_the_ipv6_wildcard_answers_over_ipv4` fails without that.
+
+## Checks
+
+The author of these changes, a model, ran the audit on them: 8 workers on three busy cores, 12 kinds of fault of coordinators and etcd once each, and 488 products. No check failed, and `fenced` and `revoked` had no case.
+That is not the independent audit, which must follow the last change.
+
+CPU-seconds for 20,000 x 400 integers with labels, old and new alternately, on a busy machine:
+
+| | old | new |
+|---|---|---|
+| write CSV | 1.34, 1.16, 1.16 | 1.23, 1.16, 1.27 |
+| read CSV | 0.97, 0.87, 0.98 | 0.96, 0.93, 1.03 |
+| write Parquet | 0.09, 0.09, 0.13 | 0.10, 0.12, 0.14 |
+| read Parquet | 0.27, 0.34, 0.37 | 0.31, 0.37, 0.41 |
+
+Parquet took 0.01 to 0.04 s longer in each pair. The runs drifted upward by as much, and the new code always ran second, so this does not separate the two.
 
 ## The compacted first snapshot
 
