@@ -62,3 +62,8 @@ CPU-seconds for the 8e8 six-byte integers of one job, in a loop over 60 frames:
 
 I had guessed that memory was the limit. It was NumPy's buffered loop for unaligned operands. The checksum takes 0.9 s more. Blocks that small would also save a consumer about 1.2 s of cache misses,
 but would need the unpacking to move to its thread. That is not built.
+
+## Review
+
+A second model found a wrong product. A declared version entered the key without the input's name, so small models that all stated "1" gave equal packs, and a resumed batch
+with one model replaced adopted the old pack. The name is now part of the key. The night's versions were all distinct.

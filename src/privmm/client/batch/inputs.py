@@ -127,11 +127,11 @@ class Input(Factor):
         return options
 
     def _get_version(self) -> object:
-        """A source's `privmm_version` identifies its content, as an object store's version does."""
+        """A source's name and `privmm_version` identify its content, as an object's path and version do."""
         if isinstance(self.source, Matrix):
             return self.source.id
         version = getattr(self.source, "privmm_version", None)
-        return ("declared", version) if isinstance(version, str) else hash_matrix(self)
+        return ("declared", self.name, version) if isinstance(version, str) else hash_matrix(self)
 
 
 class TransientInput(Input):
