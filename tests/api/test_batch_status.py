@@ -12,6 +12,7 @@ from privmm.metadata.batch_records import BatchPartRecord, ProductPageRecord
 from privmm.protocol.batch_api import MAX_CAUSE_COUNT, PAGE_PRODUCT_COUNT, FailureCause
 from privmm.protocol.failure_kinds import FailureGroups, redact_cause
 from tests.api.test_operations import connect_workers, read_metrics
+from tests.waiting import wait_until
 
 
 def report_batch(harness, batch_id, products, part=(0, 1), product_count=None, **fields):
@@ -44,7 +45,9 @@ def report_batch(harness, batch_id, products, part=(0, 1), product_count=None, *
 
 def age_reports(harness, age_s):
     writes = {
-        (BatchPartRecord, name): msgspec.structs.replace(part, updated_at=part.updated_at - age_s)
+        (BatchPartRecord, name): msgspec.structs.replace(
+            part, updated_at=part.updated_at - age_s, started_at=part.started_at - age_s
+        )
         for name, part in harness.get_records(BatchPartRecord).items()
     }
     harness.run(harness.catalog.transact({}, writes))
@@ -102,7 +105,8 @@ def test_count_of_a_killed_client_is_a_lower_bound(harness, client):
     assert client.get_cluster_status().batch_problems == []
     age_reports(harness, 16)
     assert client.get_cluster_status().batch_problems == [
-        "batch killed stopped with at least 1 of 2 products complete"
+        "batch killed stopped with at least 1 of 2 products complete: "
+        "part 0/1 has stopped: its client was killed or cut off"
     ]
 
 
@@ -152,7 +156,20 @@ def test_dead_part_is_a_problem_while_another_runs(harness, client):
     age_reports(harness, 16)
     report_batch(harness, "night", pending, (1, 2), 2, state="running")
     status = client.get_cluster_status()
-    assert status.batch_problems == ["batch night: part 0 of 2 has stopped"]
+    assert status.batch_problems == ["batch night: part 0/2 has stopped: its client was killed or cut off"]
     assert status.batches[0].state == "running" and count_problems(harness, client) == (0, 1)
     report_batch(harness, "night", pending, (0, 2), 2, state="running")
     assert count_problems(harness, client) == (0, 0)
+
+
+def test_part_that_nobody_has_started_is_named_and_is_not_in_the_backlog(harness, client):
+    pending = [("a", "w", "pending", None)]
+    report_batch(harness, "night", pending, (1, 3), 3, state="running", remaining_macs=70)
+    assert client.get_batch_status("night").absent_part_indexes == [0, 2]
+    assert count_problems(harness, client) == (0, 0)
+    age_reports(harness, 16)
+    report_batch(harness, "night", pending, (2, 3), 3, state="running", remaining_macs=30)
+    assert client.get_cluster_status().batch_problems == [
+        "batch night: nobody has started part 0/3; part 1/3 has stopped: its client was killed or cut off"
+    ]
+    wait_until(lambda: client.get_cluster_status().workload.backlog_macs == 30)

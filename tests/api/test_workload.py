@@ -1,17 +1,21 @@
 """Rates, backlog and time left, with the clock passed in."""
 
+import itertools
 import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
-from privmm.coordinator.api.monitoring.workload import SPEED_WINDOW_S, Series, WorkloadMeter
+from privmm.coordinator.api.monitoring.series import SPEED_WINDOW_S, Series
+from privmm.coordinator.api.monitoring.time_left import BatchMeter, MeasuredJob
+from privmm.coordinator.api.monitoring.workload import WorkloadMeter
 from privmm.coordinator.telemetry import Telemetry
 from privmm.metadata.batch_records import BatchPartRecord, BatchRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import JobRecord
 from privmm.metadata.sqlite import SqliteStore
-from privmm.protocol.batch_api import PartProgress
+from privmm.protocol.batch_api import BatchStatus, PartProgress, PartStatus
 
 
 def add_samples(series, times, rate, is_busy=True):
@@ -68,7 +72,13 @@ async def test_backlog_counts_partial_jobs_and_a_batchs_unsubmitted_products(cat
 
     async def report_successes(count):
         progress = PartProgress(
-            ledger_id="l", run_id="r", sequence_number=1, state="running", succeeded_count=count
+            ledger_id="l",
+            run_id="r",
+            sequence_number=1,
+            state="running",
+            succeeded_count=count,
+            finished_macs=1000 * (count - 100),
+            remaining_macs=1000 * (110 - count),
         )
         await store_record("b/0", BatchPartRecord(index=0, started_at=0, updated_at=0, progress=progress))
 
@@ -94,10 +104,14 @@ async def test_backlog_counts_partial_jobs_and_a_batchs_unsubmitted_products(cat
     meter.take_sample(3)
     workload = meter.describe_workload()
     assert (workload.backlog_macs, workload.macs_per_second, workload.backlog_s) == (8500, 500, 17)
-    assert msgspec.structs.astuple(workload.batches["b"]) == pytest.approx((101.5 / 110, 1800, 17))
+    telemetry.delivered_rows["z"] = 5
+    meter.take_sample(4)
+    workload = meter.describe_workload()
+    assert (workload.backlog_macs, workload.backlog_s) == (8000, 16)
+    assert msgspec.structs.astuple(workload.batches["b"]) == pytest.approx((102 / 110, 1800, 16))
 
     await catalog.transact({}, dict.fromkeys([(JobRecord, "y"), (JobRecord, "z"), (BatchPartRecord, "b/0")]))
-    meter.take_sample(4)
+    meter.take_sample(5)
     assert (meter.describe_workload().backlog_s, meter.describe_workload().batches) == (0, {})
 
 
@@ -106,7 +120,12 @@ async def test_rows_that_a_slow_consumer_has_read_count_as_at_most_one_product(c
     telemetry = Telemetry()
     meter = WorkloadMeter(catalog, lambda: telemetry)
     progress = PartProgress(
-        ledger_id="l", run_id="r", sequence_number=1, state="running", succeeded_count=2, has_consumer=True
+        ledger_id="l",
+        run_id="r",
+        sequence_number=1,
+        state="running",
+        succeeded_count=2,
+        remaining_macs=38_000,
     )
     records = {
         (BatchRecord, "b"): BatchRecord(id="b", name="night", part_count=1, product_count=40),
@@ -119,3 +138,36 @@ async def test_rows_that_a_slow_consumer_has_read_count_as_at_most_one_product(c
     await catalog.transact({}, records)
     meter.take_sample(1)
     assert meter.describe_workload().batches["b"].progress == pytest.approx(3 / 40)
+
+
+def create_status(part_count, **progress):
+    progress = PartProgress(ledger_id="l", run_id="r", sequence_number=1, state="running", **progress)
+    fields = dict.fromkeys(BatchStatus.__struct_fields__, 0) | {"part_count": part_count, "product_count": 40}
+    part = PartStatus(index=0, started_at=0, updated_at=0, progress=progress)
+    return BatchStatus(**fields | {"succeeded_count": progress.succeeded_count, "parts": [part]})
+
+
+@pytest.mark.parametrize("bottleneck", ["workers", "client"])
+@pytest.mark.parametrize("part_count", [1, 3])
+@pytest.mark.parametrize("sizes", [[5] * 40, [1] * 20 + [9] * 20, [9] * 20 + [1] * 20, [1] * 35 + [33] * 5])
+def test_time_left_is_within_a_quarter_after_a_quarter_of_a_steady_batch(sizes, part_count, bottleneck):
+    """One MAC takes a second, after 20 s of uploads. The part reports every 2 s, and no other part runs."""
+    ends, startup_s = list(itertools.accumulate(sizes)), 20
+    meter = BatchMeter(status := create_status(part_count))
+    for now in range(end_s := startup_s + ends[-1]):
+        macs = max(0, now - startup_s)
+        count = sum(end <= macs for end in ends)
+        if now % 2 == 0:
+            finished_macs = sum(sizes[:count])
+            status = create_status(
+                part_count,
+                succeeded_count=count,
+                finished_macs=finished_macs,
+                remaining_macs=ends[-1] - finished_macs,
+            )
+        job_macs = macs - sum(sizes[:count])
+        job = MeasuredJob(SimpleNamespace(shape=[sizes[count]]), job_macs, job_macs / sizes[count])
+        meter.computed_macs = min(ends[-1], 5 * macs) if bottleneck == "client" else macs
+        meter.add_sample(now, status, [job])
+        if now >= end_s / 4:
+            assert meter.estimate_end(bottleneck).remaining_s == pytest.approx(end_s - now, rel=0.25, abs=2)

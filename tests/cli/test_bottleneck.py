@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from privmm.testing import WorkerProfile
+from tests.deploy.helpers import send_request
 from tests.waiting import wait_until
 
 COHORT_SHAPE, MODEL_SHAPE = (1000, 100), (100, 600)
@@ -77,13 +78,16 @@ def test_every_report_names_the_limited_component(
     process = start_cli("batch", *arguments, "--batch-id", bottleneck, stdout=subprocess.PIPE)
     wait_until(lambda: any(batch.id == bottleneck for batch in client.list_batches()))
     with limit(cluster, process):
-        verdicts = []
+        verdicts, metric_values, port = [], [], cluster.coordinators[0].config.endpoint.port
         while (status := client.get_cluster_status()).batches[0].state == "running":
             verdicts.append((status.bottleneck, status.batches[0].bottleneck))
+            metrics = send_request(client.config.credential_directory, port, "GET", "/metrics")[1].decode()
+            metric_values.append(int(f'component="{bottleneck}"}} 1.0' in metrics))
             time.sleep(0.5)
         summary = json.loads(process.stdout.read())
     late_verdicts = verdicts[len(verdicts) // 2 :]
     assert 2 * late_verdicts.count((bottleneck, bottleneck)) > len(late_verdicts), verdicts
     assert (summary["bottleneck"], summary["computed_count"]) == (bottleneck, COHORT_COUNT * MODEL_COUNT)
     line = f"Bottleneck: the {bottleneck}. To go faster, {summary['bottleneck_advice']}."
+    assert any(metric_values)
     assert f"add {bottleneck}" in line and line in run_cli("batch", "status", bottleneck).output

@@ -118,7 +118,7 @@ def test_batch_fails_is_interrupted_and_is_repaired(cluster, page, tmp_path):
         assert output_count > 100
         check_counts("incomplete", output_count, 0, 200)
         expect(products.locator("nav").first).to_have_text(
-            f"All 200Failed 0Pending {200 - output_count}Succeeded {output_count}"
+            f"All 206Failed 0Pending {200 - output_count}Succeeded {output_count + 6}"
         )
 
         assert run_batch().failures == {}

@@ -3,6 +3,7 @@
 import contextlib
 import re
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -91,14 +92,22 @@ def test_batch_shows_its_failures_while_it_runs_and_afterwards(cluster, client, 
 def test_blocked_consumer_is_the_cause_of_the_delay(cluster, client, page):
     with hold_batch(client, "blocked night", WEIGHTS):
         expect(page.locator("#health")).to_contain_text("its consumer has not returned")
+        expect(page.locator("#batches .bottleneck").first).to_contain_text(
+            "the client. To go faster, add clients"
+        )
+        expect(page.locator("#summary div", has_text="Bottleneck")).to_contain_text("clientadd clients")
         assert "delayed: its batch has not read the finished rows" in read_status(cluster)[1]
     expect(page.locator("#health")).not_to_contain_text("delayed")
 
 
 def test_frozen_worker_is_named_as_offline(cluster, client, page):
     worker = cluster.workers[2]
+    paused_at = time.time()
     worker.pause()
-    expect(page.locator("#workers [data-key=offline]")).to_have_text(f"1 offline{worker.name}")
+    expect(page.locator("#workers [data-key=offline]")).to_have_text(
+        re.compile(rf"^1 offline{worker.name}, last seen 20[\d: -]+ GMT\+9$")
+    )
+    assert [info.seen_at > paused_at for info in client.list_workers() if info.seen_at] == [True]
     worker.resume()
     expect(page.locator("#workers [data-key=active]")).to_contain_text("4 active")
 

@@ -2,6 +2,7 @@
 
 import re
 
+import numpy as np
 import pytest
 from playwright.sync_api import expect
 
@@ -49,6 +50,23 @@ def test_show_all_lists_exactly_the_products_of_its_cause(harness, page, url):
         item.get_by_role("button", name="Show all").click()
         name = f"Failed {item.inner_text().split()[0]}"
         expect(page.locator("#products").get_by_role("button", name=name, exact=True)).to_be_visible()
+
+
+def test_search_finds_a_batch_and_clears_the_filters_of_another(harness, client, page, url):
+    report_batch(harness, "monday", FAILURE)
+    report_batch(harness, "tuesday", SUCCESS)
+    page.goto(url)
+    page.get_by_role("button", name="Show all").click()
+    expect(page.locator("#products")).to_contain_text("Only batch monday")
+    page.get_by_role("searchbox", name="Search products").fill("Tuesday")
+    expect(page.locator("#products tbody tr")).to_have_text([re.compile("^succeeded.*tuesday$")])
+    matrix = client.upload([[1]])
+    client.submit(matrix, matrix)
+    summary = client.run_batch({"a": [[np.nan]]}, {"w": [[1]]}, consumer=print, name="Spring Study")
+    client.submit_pairs([(matrix, matrix)], batch_id=summary.batch_id)
+    for text in ("spring stud", summary.batch_id):
+        assert client.list_products(search=text).matching_count == 1
+        assert client.get_overview(search=text).matching_job_count == 1
 
 
 def test_page_works_after_its_selected_batch_is_evicted(harness, page, url, monkeypatch):

@@ -80,11 +80,17 @@ def test_missing_and_unreachable_peer_ports_cost_only_time(cluster, client):
             worker.restart()
         workers[2].kill()
 
+        def has_port_states():
+            states = [worker.peer_port for worker in client.list_workers()]
+            return states[:3] == ["none", "none", "unreachable"] and "reachable" in states
+
         async def run_jobs():
             with socket.socket() as closed_port:
                 closed_port.bind(("127.0.0.1", 0))
                 async with run_worker(configs[2], cluster, port=closed_port.getsockname()[1]):
-                    return await asyncio.to_thread(run_job, client, 4, SHAPE)
+                    status = await asyncio.to_thread(run_job, client, 4, SHAPE)
+                    await asyncio.to_thread(wait_until, has_port_states, 15)
+                    return status
 
         assert asyncio.run(run_jobs()).peer_bytes > 0
         assert not list_worker_names(client, "excluded")

@@ -14,7 +14,14 @@ from privmm.cli.inputs import (
     pop_scoring_options,
 )
 from privmm.cli.options import POSITIVE_INTEGER, SIZE, add_option, json_option
-from privmm.cli.output import format_time, print_bottleneck, print_json, print_line, print_records
+from privmm.cli.output import (
+    format_duration,
+    format_time,
+    print_bottleneck,
+    print_json,
+    print_line,
+    print_records,
+)
 from privmm.cli.products import run_options
 from privmm.errors import PrivmmError
 
@@ -164,13 +171,17 @@ def show_batch(client: "Client", batch_id: str | None, as_json: bool) -> None:
     print_line(f"Batch {status.id} ({status.name}): {status.state}")
     count = f"{'At least ' * status.has_silent_part}{status.succeeded_count}"
     print_line(f"{count} of {status.product_count} succeeded, {status.failed_count} failed.")
-    descriptions = {
-        part.index: f"{part.progress.state}, {part.progress.succeeded_count} succeeded, "
-        f"{part.progress.failed_count} failed, last report at {format_time(part.updated_at)}"
-        for part in status.parts
-    }
-    for index in range(status.part_count):
-        print_line(f"Part {index}/{status.part_count}: {descriptions.get(index, 'not started')}")
+    if (remaining_s := status.estimate.remaining_s) is not None:
+        print_line(f"The running parts have about {format_duration(remaining_s)} left.")
+    descriptions = dict.fromkeys(range(status.part_count), "not started")
+    for part in status.parts:
+        item = part.progress
+        descriptions[part.index] = (
+            f"{item.state}{f' ({item.stop_cause})' if item.stop_cause else ''}, {item.succeeded_count} "
+            f"succeeded, {item.failed_count} failed, last report at {format_time(part.updated_at)}"
+        )
+    for index, description in descriptions.items():
+        print_line(f"Part {index}/{status.part_count}: {description}")
     print_bottleneck(status)
     for line in describe_failures(status):
         print_line(line)

@@ -1,7 +1,6 @@
 """Progress on stderr: a bar on a terminal, and otherwise a line for each output."""
 
 import datetime
-import time
 from typing import TYPE_CHECKING, Self
 
 from rich import console, progress
@@ -10,6 +9,8 @@ from privmm.cli.output import print_line
 
 if TYPE_CHECKING:
     from privmm.client.batch.options import BatchProgress
+
+_UNKNOWN_TIME = "estimating the time left"
 
 
 class ProgressDisplay:
@@ -23,8 +24,7 @@ class ProgressDisplay:
             console=self._terminal,
             redirect_stdout=False,
         )
-        self._task_id = self._bar.add_task("estimating the time left")
-        self._started_at = time.monotonic()
+        self._task_id = self._bar.add_task(_UNKNOWN_TIME)
         self.is_started = False
 
     def __enter__(self) -> Self:
@@ -35,17 +35,14 @@ class ProgressDisplay:
             self._bar.stop()
 
     def show_progress(self, state: "BatchProgress") -> None:
-        remaining_count = state.missing_count - state.finished_count
-        position = state.product_count - remaining_count
-        self._bar.update(self._task_id, total=state.product_count, completed=position)
+        position = state.product_count - state.missing_count + state.finished_count
+        estimate = _UNKNOWN_TIME
+        if state.remaining_s is not None:
+            estimate = f"about {datetime.timedelta(seconds=round(state.remaining_s))} left"
+        self._bar.update(self._task_id, total=state.product_count, completed=position, description=estimate)
         if not self.is_started:
-            self.is_started, self._started_at = True, time.monotonic()
+            self.is_started = True
             if self._terminal.is_terminal:
                 self._bar.start()
-            return
-        # Jobs end in bursts, so the mean rate of the whole run predicts better than a recent one.
-        remaining_s = (time.monotonic() - self._started_at) / state.finished_count * remaining_count
-        estimate = f"about {datetime.timedelta(seconds=round(remaining_s))} left"
-        self._bar.update(self._task_id, description=estimate)
-        if not self._terminal.is_terminal:
+        elif not self._terminal.is_terminal:
             print_line(f"[{position}/{state.product_count}] {state.outcome}; {estimate}", is_diagnostic=True)

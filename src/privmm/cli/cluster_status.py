@@ -32,12 +32,13 @@ def print_overview(overview: Overview) -> None:
     print_line("")
     print_line(f"Workers: {_join_counts(status.worker_counts)}")
     _print_inactive_workers(overview.workers)
+    _print_peer_ports(overview)
     print_line(f"Jobs: {_join_counts(status.phase_counts)}")
     for cause in status.delay_causes:
         print_line(f"  delayed: {cause}")
     if (speed := status.workload.macs_per_second) and status.workload.backlog_macs:
         backlog = format_duration(status.workload.backlog_s)
-        print_line(f"Backlog: {backlog} at {format_quantity(speed, 'MAC/s')}")
+        print_line(f"Backlog: {backlog}; present speed: {format_quantity(speed, 'MAC/s')}")
     print_bottleneck(status)
     print_line(
         f"Collusion threshold: {status.collusion_threshold}; "
@@ -97,6 +98,16 @@ def _print_coordinators(status: ClusterStatus) -> None:
         "CHUNKS": lambda info: status.replication.chunks_by_holder.get(info.name, 0),
     }
     print_records(status.coordinators, columns, as_json=False)
+
+
+def _print_peer_ports(overview: Overview) -> None:
+    peer_bytes = sum(info.peer_bytes for info in overview.cluster.coordinators)
+    print_line(
+        f"Peer ports: {_join_counts(overview.cluster.peer_port_counts)}; "
+        f"workers have sent each other {format_size(peer_bytes)}"
+    )
+    if names := [worker.name for worker in overview.workers if worker.peer_port == "unreachable"]:
+        print_line(f"  unreachable: {format_examples(names, len(names))}")
 
 
 def _print_inactive_workers(workers: list[WorkerInfo]) -> None:

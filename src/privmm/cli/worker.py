@@ -19,7 +19,7 @@ from privmm.cli.options import (
     json_option,
     load_node_config,
 )
-from privmm.cli.output import format_size, print_line, print_records
+from privmm.cli.output import format_size, format_time, print_line, print_records
 
 if TYPE_CHECKING:
     from privmm.client import Client
@@ -92,6 +92,8 @@ def list_workers(client: "Client", as_json: bool) -> None:
         "GMAC/S": lambda info: f"{info.macs_per_second / 1e9:.2f}",
         "LINK": lambda info: f"{format_size(info.link_bytes_per_second)}/s",
         "PIECES": lambda info: info.accepted_piece_count if info.state == "active" else "-",
+        "PEER PORT": lambda info: info.peer_port if info.state == "active" else "-",
+        "LAST SEEN": lambda info: format_time(info.seen_at) if info.seen_at else "",
         "EVIDENCE": lambda info: info.evidence or "",
     }
     print_records(client.list_workers(), columns, as_json)

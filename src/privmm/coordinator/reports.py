@@ -97,6 +97,7 @@ def create_local_report(context: Context) -> NodeReport:
         cpu_s=_measure_cpu_time(),
         sent_bytes=telemetry.totals.sent_bytes,
         received_bytes=telemetry.totals.received_bytes,
+        peer_bytes=telemetry.totals.peer_bytes,
         open_stripe_count=telemetry.open_stripe_count,
     )
     return NodeReport(

@@ -6,7 +6,7 @@ import msgspec
 
 from privmm.protocol.batch_api import Bottleneck
 from privmm.protocol.counters import Counters
-from privmm.protocol.operations_api import PeerRoleState
+from privmm.protocol.operations_api import PeerPortState, PeerRoleState
 
 
 class WorkerReport(msgspec.Struct):
@@ -32,6 +32,7 @@ class WorkerReport(msgspec.Struct):
     is_local: bool = False
     """Whether it connects from the leader's own machine."""
     busy_s: float = 0.0
+    peer_port: PeerPortState = "none"
 
 
 def count_peers(workers: Sequence[WorkerReport]) -> int:
@@ -61,6 +62,8 @@ class Telemetry(msgspec.Struct):
     """By run ID: who causes each of those delays."""
     block_counts: dict[str, tuple[int, int]] = {}
     """By run ID: the blocks that are being computed, and those that await their consumer."""
+    departure_times: dict[str, float] = {}
+    """By name, for the workers that have disconnected in the last minute."""
     is_leader: bool = False
     shard_faults: dict[str, str] = {}
     """By shard: why it cannot work."""

@@ -29,6 +29,7 @@ BATCH_MATRIX_NAME_PATTERN = re.compile(
 """The ID is that of the batch or of a part's ledger, and the name is that of the input."""
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+MacCount = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
 Key = Annotated[str, msgspec.Meta(max_length=32)]
 Keys = Annotated[list[Key], msgspec.Meta(max_length=MAX_KEY_COUNT)]
 Name = Annotated[str, msgspec.Meta(max_length=MAX_NAME_LENGTH)]
@@ -91,10 +92,13 @@ class PartProgress(msgspec.Struct, frozen=True, kw_only=True):
     rejected_input_count: Count = 0
     """The entries of the input directories that are not matrices, and so have no products."""
     rejected_inputs: Annotated[list[FileName], msgspec.Meta(max_length=MAX_REJECTED_NAME_COUNT)] = []
-    products_per_job: Annotated[float, msgspec.Meta(ge=1, le=1e9)] = 1.0
-    """The mean. It exceeds 1 if models are packed into one matrix."""
+    finished_macs: MacCount = 0.0
+    """The multiply-adds of the products that this run has completed."""
+    remaining_macs: MacCount = 0.0
+    """Of the part's products that have not ended. It is 0 until the run has read their sizes."""
     has_consumer: bool = False
-    """A consumer may take any time after a product's last row, so its rows say little of its progress."""
+    stop_cause: Cause | None = None
+    """Why an interrupted run stopped. It is unknown if the run sent no last report."""
     group_index: Count = 0
     """The first group of left factors that the part has not finished."""
     claimed_keys: Keys = []
@@ -155,6 +159,7 @@ class BatchEstimate(Reply, frozen=True):
     """From 0 to 1. It counts failed products, and the finished parts of unfinished ones."""
     products_per_hour: float | None = None
     remaining_s: float | None = None
+    """Until the running parts end."""
 
 
 class BatchInfo(Reply, frozen=True, kw_only=True):
@@ -176,6 +181,8 @@ class BatchInfo(Reply, frozen=True, kw_only=True):
     """The first of them."""
     started_at: float
     updated_at: float
+    absent_part_indexes: list[int] = msgspec.field(default_factory=list)
+    """The parts that nobody runs: they have not started, or have stopped early."""
     estimate: BatchEstimate = BatchEstimate(0.0)
     bottleneck: Bottleneck | None = None
     """In the last BOTTLENECK_WINDOW_S of a running batch, and for most of the time of an ended one."""
@@ -207,7 +214,7 @@ class ProductQuery(Request, frozen=True):
     batch_id: Name | None = None
     state: ProductState | None = None
     search: Annotated[str, msgspec.Meta(max_length=MAX_CAUSE_LENGTH)] = ""
-    """Selects the products whose names, output name or cause hold this text, in any case."""
+    """Selects the products whose names, output name, cause or batch hold this text, in any case."""
     offset: Count = 0
     limit: Annotated[int, msgspec.Meta(ge=0, le=MAX_LISTED_PRODUCT_COUNT)] = 100
     cause: Cause | None = None

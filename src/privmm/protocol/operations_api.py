@@ -16,6 +16,7 @@ MAX_RESTORE_ENTRY_COUNT = 120
 
 WorkerState = Literal["active", "offline", "excluded"]
 PeerRoleState = Literal["none", "active", "stopped"]
+PeerPortState = Literal["reachable", "unreachable", "untested", "none"]
 ErasureState = Literal["requested", "started", "finished", "failed"]
 WorkerName = Annotated[str, msgspec.Meta(max_length=63)]
 
@@ -110,6 +111,10 @@ class WorkerInfo(Reply, frozen=True, kw_only=True):
     """Of the certificate with which it last connected."""
     peer_roles: PeerRoleState = "none"
     """`none` without a peer port. `stopped` for a time, after a fifth of the fleet has reported it."""
+    peer_port: PeerPortState = "none"
+    """`reachable` once a peer has connected to it. Until then, `unreachable` if one has failed to."""
+    seen_at: float | None = None
+    """When it was last connected. None while it is."""
 
 
 class WorkerQuery(Request, frozen=True):
@@ -158,6 +163,8 @@ class CoordinatorInfo(Reply, frozen=True, kw_only=True):
     sent_bytes: int = 0
     """Shares sent to workers, since the shards started."""
     received_bytes: int = 0
+    peer_bytes: int = 0
+    """What workers sent each other for these shards."""
     open_stripe_count: int = 0
 
 
@@ -216,6 +223,8 @@ class ClusterStatus(Reply, frozen=True, kw_only=True):
     """Workers that share a point count as one."""
     launchable_worker_count: int = 0
     """How many workers the running fleet controllers launch once a job is queued."""
+    peer_port_counts: dict[PeerPortState, int] = msgspec.field(default_factory=dict)
+    """Of the active workers."""
     phase_counts: dict[JobPhase, int] = msgspec.field(default_factory=dict)
     workload: Workload = Workload()
     bottleneck: Bottleneck | None = None

@@ -116,3 +116,5 @@ class WorkerStatus(msgspec.Struct, frozen=True, array_like=True):
     """Whether it can be a dealer and a collector."""
     busy_s: Rate = 0.0
     """For how long it has computed or used its link, since it started."""
+    has_accepted_peer: bool = False
+    """Whether another worker has connected to its peer port."""

@@ -21,7 +21,7 @@ class WorkloadQuery(Request, frozen=True):
 class OverviewQuery(WorkloadQuery, frozen=True):
     phase: JobPhase | None = None
     search: Annotated[str, msgspec.Meta(max_length=MAX_CAUSE_LENGTH)] = ""
-    """Selects the jobs whose ID, run ID, batch ID, input names or error hold this text, in any case."""
+    """Selects the jobs whose ID, run ID, batch, input names or error hold this text, in any case."""
     offset: Annotated[int, msgspec.Meta(ge=0)] = 0
     limit: Annotated[int, msgspec.Meta(ge=0, le=MAX_PAGE_SIZE)] = MAX_PAGE_SIZE
 
@@ -38,7 +38,8 @@ class Workload(Reply, frozen=True, kw_only=True):
     backlog_macs: float = 0.0
     """Of unfinished jobs, and of the products that running batches have yet to submit."""
     backlog_s: float = 0.0
-    """The backlog at the present speed. Without a speed, the time for which it has waited."""
+    """The longest time left of a batch, and the other jobs at the present speed. Without a speed, the time
+    for which they have waited."""
     batches: dict[str, BatchEstimate] = msgspec.field(default_factory=dict)
     """By ID, for the running batches."""
     bottleneck: Bottleneck | None = None

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from privmm.planning.memory import get_collection_bytes, get_role_memory_bytes
 from privmm.planning.paths import count_dealt_shares, count_slices
-from privmm.protocol.operations_api import PeerRoleState
+from privmm.protocol.operations_api import PeerPortState, PeerRoleState
 from privmm.protocol.specs import get_piece_size
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
@@ -63,6 +63,15 @@ class PeerRoles:
 
     def get_state(self, worker: FleetWorker) -> PeerRoleState:
         return "stopped" if worker in self._stopped else "active" if worker in self._ported else "none"
+
+    def get_port_state(self, worker: FleetWorker) -> PeerPortState:
+        """Only the status shows it, so it may rest on single workers' claims."""
+        if not worker.status.has_peer_port:
+            return "none"
+        if worker.status.has_accepted_peer:
+            return "reachable"
+        is_reported = worker.history in self._reporters or worker.history.peer_pause.count
+        return "unreachable" if is_reported else "untested"
 
     def record_report(self, reporter: FleetWorker, names: Iterable[str], now: float) -> None:
         for history in filter(None, map(self._fleet.histories.get, names)):

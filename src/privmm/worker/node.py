@@ -121,6 +121,7 @@ class Worker:
             self._traffic_cost.get_cpu_s_per_byte(),
             has_peer_port=self.peers.endpoint.port is not None,
             busy_s=self._busy_time.busy_s,
+            has_accepted_peer=self.peers.has_accepted_peer,
         )
 
     def needs_tiles(self, spec: ShareSpec, tiles: range) -> bool:

@@ -62,6 +62,8 @@ def describe_options(options: Mapping[str, Any]) -> list[tuple[str, object]]:
 class Input(Factor):
     """A matrix in memory, a function that returns one, or a Matrix."""
 
+    file_size_bytes = 0
+
     def __init__(self, name: str, source: Any, side: str, options: Mapping[str, Any]) -> None:
         super().__init__(name, source, side, options)
         self.description = name
@@ -149,6 +151,7 @@ class FileInput(Input):
         self.description = location.name
         self._location = location
         self._files = self._list_files()
+        self.file_size_bytes = sum(status.size_bytes for status in self._files.values())
 
     @cached_property
     def size_bytes(self) -> int | None:
@@ -193,9 +196,8 @@ class FileInput(Input):
             return str(self._location), [
                 (name, item.size_bytes, item.version) for name, item in self._files.items()
             ]
-        size_bytes = sum(status.size_bytes for status in self._files.values())
         # Opening a .npz file may load all of it.
-        if size_bytes > _MAX_UNCHECKED_BYTES and get_suffix(self._location) != ".npz":
+        if self.file_size_bytes > _MAX_UNCHECKED_BYTES and get_suffix(self._location) != ".npz":
             check_size(self)
         return get_suffix(self._location), hash_files(self._files)
 

@@ -35,6 +35,8 @@ class BatchProgress(NamedTuple):
     product_count: int
     outcome: str
     """Describes the product that has just finished. Empty before the first."""
+    remaining_s: float | None = None
+    """The cluster's estimate for the batch's running parts."""
 
 
 Consumer = Callable[[BatchProduct, Iterator[NDArray[Any]]], object]

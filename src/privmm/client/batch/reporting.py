@@ -21,6 +21,7 @@ from privmm.client.batch.identity import create_identity
 from privmm.client.batch.inputs import FileInput
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan, Product
+from privmm.client.batch.work import estimate_macs
 from privmm.client.batch.write_lease import ConcurrentRunError, TakeoverError
 from privmm.client.connection import CLEANUP_TIMEOUT_S, Connection
 from privmm.client.transport import create_path
@@ -75,7 +76,9 @@ class PartReporter:
         self._batch_id, self._is_joining = ledger.batch_id, plan.part_count > 1 and not plan.options.batch_id
         self._arbiter = RunArbiter(plan, ledger)
         self._takeover_error: TakeoverError | None = None
+        self._missing = [product for product in plan.products if product not in ledger.records]
         self._started_at = time.monotonic()
+        self._ends_at: float | None = None
         self._bottleneck_weights = Counter[Bottleneck]()
         self.covered_batch_ids: list[str] = []
         self.abort_run: Callable[[], None] = lambda: None
@@ -113,6 +116,22 @@ class PartReporter:
     def bottleneck(self) -> Bottleneck | None:
         return self._progress.bottleneck
 
+    @property
+    def remaining_s(self) -> float | None:
+        ends_at = self._ends_at
+        return None if ends_at is None else max(0.0, ends_at - time.monotonic())
+
+    def _measure_work(self) -> None:
+        macs, records = estimate_macs(self._missing), self._ledger.records
+        self.update_progress(
+            finished_macs=sum(count for product, count in macs.items() if product in records),
+            remaining_macs=sum(
+                count
+                for product, count in macs.items()
+                if not (product in records or product in self._causes)
+            ),
+        )
+
     def _poll_measurements(self) -> None:
         """An early status covers less than a whole window, so it has less weight. A failure skips one."""
         transport, path = self._connection.transport, create_path("batches", self._batch_id)
@@ -120,6 +139,8 @@ class PartReporter:
             status: BatchStatus = self._connection.run(
                 asyncio.wait_for(transport.request("GET", path, BatchStatus), REPORT_PERIOD_S)
             )
+            remaining_s = status.estimate.remaining_s
+            self._ends_at = None if remaining_s is None else time.monotonic() + remaining_s
             if status.bottleneck:
                 weight = math.ceil(min(time.monotonic() - self._started_at, BOTTLENECK_WINDOW_S))
                 self._bottleneck_weights[status.bottleneck] += weight
@@ -144,6 +165,7 @@ class PartReporter:
         def report_periodically() -> None:
             while not stop.wait(REPORT_PERIOD_S):
                 try:
+                    self._measure_work()
                     self.send_report()
                     self._poll_measurements()
                 except TakeoverError as error:

@@ -17,7 +17,7 @@ from privmm.client.batch.manifests import read_manifests
 from privmm.client.batch.matrices import BatchMatrices
 from privmm.client.batch.options import BatchProgress
 from privmm.client.batch.packs import pack_products
-from privmm.client.batch.plan import BatchPlan, Product, count_products_per_job
+from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.reporting import PartReporter
 from privmm.client.batch.runner import BatchRunner
 from privmm.client.batch.shared_matrices import SharedMatrices, delete_shared_matrices
@@ -116,7 +116,7 @@ class _Run:
                 )
             else:
                 reporter.record_outcome(product, delivery)
-                self._record_delivery(product, delivery)
+                self._record_delivery(product, delivery, reporter.remaining_s)
 
         with (
             ThreadPool(1) as executor,
@@ -143,7 +143,6 @@ class _Run:
             for product, cause in refusals.items():
                 report_delivery(product, Delivery(None, cause))
             products = pack_products(context, [item for item in unspooled if item not in refusals])
-            reporter.update_progress(products_per_job=count_products_per_job(products))
             plan.fit_window(products, get_free_bytes(status))
             default_limit = choose_result_limit(status, plan.estimate_input_bytes(products))
             limit = plan.options.result_space
@@ -222,7 +221,7 @@ class _Run:
                     )
             raise
 
-    def _record_delivery(self, product: Product, delivery: Delivery) -> None:
+    def _record_delivery(self, product: Product, delivery: Delivery, remaining_s: float | None) -> None:
         summary, status = self._summary, delivery.status
         with self._lock:
             self._finished_count += 1
@@ -238,10 +237,11 @@ class _Run:
                 summary.downloaded_bytes += get_result_size((status.shape[0], status.shape[2]))
                 self._mac_count += math.prod(status.shape)
             self._report_progress(
-                f"{'wrote' if delivery.failure_cause is None else 'failed'} {product.output_name}"
+                f"{'wrote' if delivery.failure_cause is None else 'failed'} {product.output_name}",
+                remaining_s,
             )
 
-    def _report_progress(self, outcome: str) -> None:
+    def _report_progress(self, outcome: str, remaining_s: float | None = None) -> None:
         if self._plan.options.progress is not None:
             counts = (self._finished_count, len(self.missing), len(self._plan.products))
-            self._plan.options.progress(BatchProgress(*counts, outcome))
+            self._plan.options.progress(BatchProgress(*counts, outcome, remaining_s))

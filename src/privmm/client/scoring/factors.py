@@ -1,6 +1,7 @@
 """An input that can be read several times, as fixed-point integers or as float64."""
 
 import collections
+import contextlib
 import os
 from collections.abc import Callable, Container, Iterator, Mapping
 from typing import Any, cast
@@ -66,6 +67,14 @@ class Factor:
     def column_count(self) -> int:
         """Valid after `read_axis`."""
         return self.source.shape[1] if isinstance(self.source, Matrix) else self._column_count
+
+    @property
+    def row_count(self) -> int | None:
+        """None until the source has stated it, or has been read."""
+        if (row_count := self._first_observations.get("row count")) is None:
+            with contextlib.suppress(Exception):  # The source may be any library's object, or a path.
+                return int(self.source.shape[0])
+        return cast(int | None, row_count)
 
     def load_source(self) -> Any:
         source = self._cache.get("stream") or (self.source() if callable(self.source) else self.source)

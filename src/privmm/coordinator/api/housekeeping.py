@@ -9,6 +9,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from privmm.coordinator.api.matrices import mark_deleted
 from privmm.coordinator.api.routing import ApiState
@@ -96,6 +97,13 @@ async def record_seen_nodes(catalog: Catalog, telemetry: Telemetry) -> None:
         or record.seen_at + WORKER_REFRESH_S < now
         or record.serial != report.serial
     ]
+    for name, departed_at in telemetry.departure_times.items():
+        if (
+            name not in telemetry.workers
+            and (record := catalog.get(WorkerRecord, name))
+            and record.seen_at < departed_at
+        ):
+            writes.append(((WorkerRecord, name), replace(record, seen_at=departed_at)))
     for name, coordinator in catalog.get_all(CoordinatorRecord).items():
         seen = SeenCoordinatorRecord(endpoint=coordinator.endpoint)
         if catalog.get(SeenCoordinatorRecord, name) != seen:

@@ -87,6 +87,7 @@ class WorkerLinks:
                 self._scheduler.peer_roles.get_state(worker),
                 is_local_connection(session.transport),
                 worker.status.busy_s,
+                self._scheduler.peer_roles.get_port_state(worker),
             )
             for worker in fleet.workers.values()
             for session in [self.table.active[worker.key]]

@@ -50,6 +50,7 @@ class WorkerNetwork(RoleRouter):
             host = addresses.resolve_own_host(config.peer_host) if config.peer_host else None
             self._listener = addresses.create_listener(host, config.peer_port)
             self.endpoint = PeerEndpoint(self.peer.fingerprint, self._listener.getsockname()[1], host)
+        self.has_accepted_peer = False
         self._directory_changed = asyncio.Event()
         self._links: dict[Peer, PeerLink] = {}
         self._budgets = defaultdict[str, MessageBudget](MessageBudget)
@@ -153,6 +154,7 @@ class WorkerNetwork(RoleRouter):
         async with asyncio.timeout(LISTING_TIMEOUT_S):
             while not self._directories.is_listed(peer):
                 await self._directory_changed.wait()
+        self.has_accepted_peer = True
         return self._get_link(peer)
 
     def _get_link(self, peer: Peer) -> PeerLink:

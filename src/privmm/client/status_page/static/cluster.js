@@ -25,12 +25,15 @@ export function createHealth(cluster) {
 export function createSummary(cluster) {
   const { workload, replication, phase_counts: phases, collusion_threshold: threshold } = cluster;
   const reachableCount = cluster.coordinators.filter((node) => node.is_reachable).length;
+  const peerBytes = cluster.coordinators.reduce((sum, node) => sum + node.peer_bytes, 0);
   const speed = workload.macs_per_second;
   return [
     ["Usable workers", formatCount(cluster.usable_worker_count), `T = ${threshold} needs ${2 * threshold + 1}`, cluster.usable_worker_count <= 2 * threshold],
     ["Coordinators", `${reachableCount} of ${cluster.coordinators.length}`, "answer", reachableCount < cluster.coordinators.length],
     ["Replication", replication.is_healthy ? "healthy" : "degraded", replication.is_healthy ? `${formatCount(replication.chunk_count)} chunks` : "stop no coordinator", !replication.is_healthy],
-    ["Backlog", !workload.backlog_macs ? "none" : speed ? formatDuration(workload.backlog_s) : "unknown", speed ? `at ${formatQuantity(speed, "MAC/s")}` : "no measured speed"],
+    ["Backlog", !workload.backlog_macs ? "none" : speed ? formatDuration(workload.backlog_s) : "unknown", speed ? `present speed ${formatQuantity(speed, "MAC/s")}` : "no measured speed"],
+    ["Bottleneck", cluster.bottleneck ?? "none", cluster.bottleneck_advice ?? "no work"],
+    ["Peer traffic", formatQuantity(peerBytes, "B"), `${formatCount(cluster.peer_port_counts.reachable)} reachable peer ports`, cluster.peer_port_counts.unreachable > 0],
     ["Computing jobs", formatCount(phases.computing), `${formatCount(phases.waiting)} waiting`],
     ["Failed products", formatCount(cluster.failed_product_count), `of batches; ${formatCount(phases.failed)} failed jobs`, cluster.failed_product_count + phases.failed > 0],
   ].map(([label, value, note, isBad]) => createElement("div", {},
@@ -55,9 +58,11 @@ function classifyWorker(worker) {
   return worker.is_revoked ? "revoked" : worker.state;
 }
 
+const describeDeparture = (worker) => worker.state === "offline" && worker.seen_at ? `, last seen ${formatTime(worker.seen_at)}` : "";
+
 /** Speeds and counts are measured only for a connected worker. */
-const describeWorker = (worker) => `${worker.name}: ${classifyWorker(worker)}` + (worker.state !== "active" ? ""
-  : `, ${worker.macs_per_second ? formatQuantity(worker.macs_per_second, "MAC/s") : "speed unknown"}, ${formatCount(worker.accepted_piece_count)} pieces`);
+const describeWorker = (worker) => `${worker.name}: ${classifyWorker(worker)}` + (worker.state !== "active" ? describeDeparture(worker)
+  : `, ${worker.macs_per_second ? formatQuantity(worker.macs_per_second, "MAC/s") : "speed unknown"}, ${formatCount(worker.accepted_piece_count)} pieces, peer port: ${worker.peer_port}`);
 
 export function createWorkers({ workers, cluster }, selectedName) {
   if (!cluster.coordinators.some((node) => node.is_leader)) return [createElement("p", { class: "failed" }, "Only the leader knows the workers' states, and none answers.")];
@@ -74,17 +79,19 @@ export function createWorkers({ workers, cluster }, selectedName) {
     createElement("strong", {}, createElement("b", { class: `worker ${state} speed-${SPEED_LEVEL_COUNT}` }), `${formatCount(groups[state].length)} ${state}`),
     createElement("div", { class: "scroll" }, content(groups[state])));
   const joinNames = (members) => members.map((worker) => worker.name).join(", ");
-  const describeExclusion = (worker) => createElement("div", { "data-key": worker.name }, worker.name,
-    createElement("span", { class: "muted" }, ` since ${formatTime(worker.excluded_at)}: ${worker.evidence}`));
+  const describeMember = (worker, text) => createElement("div", { "data-key": worker.name }, worker.name, createElement("span", { class: "muted" }, text));
+  const describeExclusion = (worker) => describeMember(worker, ` since ${formatTime(worker.excluded_at)}: ${worker.evidence}`);
+  const unreachable = workers.filter((worker) => worker.peer_port === "unreachable");
   const selected = workers.find((worker) => worker.name === selectedName);
   return [
     createElement("div", { class: "grid" }, workers.map(createCell)),
     selected && createElement("p", {}, describeWorker(selected)),
     createGroup("active", () => topSpeed ? `Pale is slow, and the full colour is ${formatQuantity(topSpeed, "MAC/s")}. Select a square for its name.` : "No speed is measured yet."),
     createGroup("unusable", (members) => `${joinNames(members)} (shutting down, or cut off from a shard)`),
-    createGroup("offline", joinNames),
+    createGroup("offline", (members) => members.map((worker) => describeMember(worker, describeDeparture(worker)))),
     createGroup("revoked", joinNames),
     createGroup("excluded", (members) => members.map(describeExclusion)),
+    unreachable.length > 0 && createElement("p", { class: "failed" }, `Other workers cannot reach the peer port of ${joinNames(unreachable)}.`),
   ].filter(Boolean);
 }
 

@@ -8,6 +8,8 @@ import { createBatches, createJobs, createProducts, createThroughput } from "./w
 const REFRESH_INTERVAL_MS = 1000;
 const STALE_AFTER_MS = 4000;
 const REQUEST_TIMEOUT_MS = 12000;
+/** Undoes "Show all" of a batch's failures. */
+const EVERY_BATCH = { batch_id: "", cause: "", state: "" };
 
 const getElement = (id) => document.getElementById(id);
 const main = document.querySelector("main");
@@ -84,7 +86,7 @@ async function refreshPage() {
   } catch (error) {
     if (sentQueries !== queries) return;
     // The cluster keeps only the newest batches.
-    if (error.status === 404 && queries.products.batch_id) return changeQuery("products", { batch_id: "", cause: "", state: "", offset: 0 });
+    if (error.status === 404 && queries.products.batch_id) return changeQuery("products", { ...EVERY_BATCH, offset: 0 });
     errorMessage = error.message;
   }
   showFreshness();
@@ -99,7 +101,7 @@ function changeQuery(id, changes) {
 }
 
 for (const id of Object.keys(queries)) {
-  getElement(`${id}-search`).addEventListener("input", ({ target }) => changeQuery(id, { search: target.value, offset: 0, ...(id === "products" && { cause: "" }) }));
+  getElement(`${id}-search`).addEventListener("input", ({ target }) => changeQuery(id, { search: target.value, offset: 0, ...(queries[id].batch_id && EVERY_BATCH) }));
   getElement(id).addEventListener("click", ({ target: { dataset } }) => dataset.changes && changeQuery(id, JSON.parse(dataset.changes)));
 }
 getElement("history").addEventListener("change", ({ target }) => changeQuery("jobs", { history_s: target.value }));

@@ -10,9 +10,10 @@ const createLabel = (features, weights) => [isolateName(features), " × ", isola
 function describePace(batch) {
   if (batch.state !== "running") return `took ${formatDuration(batch.updated_at - batch.started_at)}, until ${formatTime(batch.updated_at)}`;
   const { products_per_hour: rate, remaining_s: remainingS } = batch.estimate;
-  if (!rate) return "time left unknown";
+  if (remainingS === null) return "time left unknown";
   const endTime = formatTime(batch.updated_at + remainingS, remainingS > 12 * 3600);
-  return `${formatCount(Number(rate.toPrecision(3)))} products an hour · about ${formatDuration(remainingS)} left, until ${endTime}`;
+  const speed = rate ? `${formatCount(Number(rate.toPrecision(3)))} products an hour · ` : "";
+  return `${speed}about ${formatDuration(remainingS)} left${batch.absent_part_indexes.length ? " in the running parts" : ""}, until ${endTime}`;
 }
 
 /** `selection` is the query of the products that a click on "Show all" lists. */
@@ -34,6 +35,7 @@ function createFailures(batch) {
 function createBatch(batch) {
   const { progress } = batch.estimate;
   const failedFraction = Math.min(1, batch.failed_count / Math.max(1, batch.product_count));
+  const absentParts = batch.absent_part_indexes.map((index) => `${index}/${batch.part_count}`).join(", ");
   const createSegment = (name, start, width) => createElement("rect", { class: name, x: start, width: Math.max(0, width), height: 1 });
   return createElement("article", { "data-key": batch.id },
     createElement("div", { class: "heading" },
@@ -45,7 +47,8 @@ function createBatch(batch) {
     createElement("div", { class: "heading" },
       createElement("span", {}, `${batch.has_silent_part ? "At least " : ""}${formatCount(batch.succeeded_count)} of ${formatCount(batch.product_count)} succeeded, ${formatCount(batch.failed_count)} failed`),
       createElement("span", { class: batch.state === "running" ? "pace" : "muted" }, describePace(batch))),
-    batch.state === "incomplete" && createElement("p", { class: "incomplete" }, "A part was interrupted or has not started. Run the same command again to continue."),
+    batch.bottleneck && createElement("p", { class: "bottleneck" }, createElement("strong", {}, `Bottleneck: the ${batch.bottleneck}.`), ` To go faster, ${batch.bottleneck_advice}.`),
+    absentParts && createElement("p", { class: "incomplete" }, `Nobody runs part ${absentParts}. Run the batch's command for it to continue.`),
     createFailures(batch));
 }
 
@@ -75,9 +78,10 @@ function describeJob(job) {
   if (job.delay_cause) return createElement("span", { class: "incomplete" }, job.delay_cause);
   if (job.phase === "waiting") return job.state === "running" ? "Planned; no piece yet" : "Queued";
   const rejections = job.rejected_piece_count ? `, ${formatCount(job.rejected_piece_count)} rejected` : "";
+  const peerTraffic = job.peer_bytes ? `, ${formatQuantity(job.peer_bytes, "B")} between workers` : "";
   const threshold = job.plan ? `, T = ${job.collusion_threshold}` : "";
   return createElement("span", { title: job.plan?.reason },
-    `${formatCount(job.accepted_piece_count)} pieces${rejections}, ${formatQuantity(job.sent_bytes + job.received_bytes, "B")}${threshold}`);
+    `${formatCount(job.accepted_piece_count)} pieces${rejections}, ${formatQuantity(job.sent_bytes + job.received_bytes, "B")}${peerTraffic}${threshold}`);
 }
 
 /** A table of one page of rows, below a filter for each key of `counts`, which sets the query's `field`. */

@@ -44,6 +44,12 @@ def has_stopped_part(batch: BatchStatus) -> bool:
     return batch.state == "incomplete" or any(part.progress.state == "interrupted" for part in batch.parts)
 
 
+def has_absent_part(batch: BatchStatus) -> bool:
+    """Return whether a part has stopped, or has not started within a lease of the first."""
+    is_overdue = time.time() > batch.started_at + PART_LEASE_S
+    return has_stopped_part(batch) or (is_overdue and bool(batch.absent_part_indexes))
+
+
 def describe_batch(catalog: Catalog, batch: BatchRecord) -> BatchStatus:
     """During a restore, a batch may have no part yet."""
     records = _list_parts(catalog, batch.id)
@@ -59,6 +65,7 @@ def describe_batch(catalog: Catalog, batch: BatchRecord) -> BatchStatus:
     if states.count("finished") == batch.part_count:
         state = "failed" if failed_count or rejected_input_count else "succeeded"
     succeeded_count = sum(item.succeeded_count for item in progresses)
+    present_indexes = {part.index for part in parts if part.progress.state != "interrupted"}
     bottlenecks = Counter(item.bottleneck for item in progresses if item.bottleneck)
     bottleneck = max(bottlenecks, key=bottlenecks.__getitem__, default=None)
     return BatchStatus(
@@ -76,6 +83,7 @@ def describe_batch(catalog: Catalog, batch: BatchRecord) -> BatchStatus:
         started_at=min((part.started_at for part in parts), default=0.0),
         updated_at=max((part.updated_at for part in parts), default=0.0),
         parts=parts,
+        absent_part_indexes=sorted(set(range(batch.part_count)) - present_indexes),
         estimate=BatchEstimate(min(1.0, (succeeded_count + failed_count) / max(1, batch.product_count))),
         bottleneck=bottleneck,
         bottleneck_advice=BOTTLENECK_ADVICE.get(bottleneck),
@@ -119,5 +127,5 @@ def find_unresolved_batches(catalog: Catalog, batches: list[BatchStatus]) -> Map
         for batch in batches
         if batch.updated_at > min_updated_at
         and batch.id not in resolved_ids
-        and (batch.failed_count or batch.rejected_input_count or has_stopped_part(batch))
+        and (batch.failed_count or batch.rejected_input_count or has_absent_part(batch))
     }

@@ -14,6 +14,7 @@ from privmm.coordinator.api.monitoring.batch_status import (
     add_measurements,
     describe_batches,
     find_unresolved_batches,
+    has_absent_part,
 )
 from privmm.coordinator.api.routing import ApiState, project_record
 from privmm.coordinator.context import Context
@@ -52,6 +53,7 @@ from privmm.protocol.batch_api import BOTTLENECK_ADVICE, BatchEstimate, BatchInf
 from privmm.protocol.operations_api import (
     ClusterStatus,
     CoordinatorInfo,
+    PeerPortState,
     WorkerInfo,
     WorkerState,
 )
@@ -108,6 +110,8 @@ def describe_workers(catalog: Catalog, reports: Sequence[NodeReport]) -> list[Wo
                 evidence=exclusion.evidence if exclusion else None,
                 job_id=exclusion.job_id if exclusion else None,
                 peer_roles=samples[0].peer_roles if samples else "none",
+                peer_port=samples[0].peer_port if samples else "none",
+                seen_at=seen[name].seen_at if name in seen and not samples else None,
                 is_revoked=name in revoked_names,
                 serial=seen[name].serial if name in seen else "",
                 is_usable=not exclusion and any(sample.is_usable for sample in samples),
@@ -150,6 +154,7 @@ def describe_cluster(
     """Return the counts, without the problems and the workload. Only the leader's report has the workers."""
     workers, job_counts = describe_workers(api.catalog, reports), api.jobs.state_counts
     worker_counts = Counter(worker.state for worker in workers)
+    port_counts = Counter(worker.peer_port for worker in workers if worker.state == "active")
     computing_count = len(find_computing_runs(api, reports))
     return ClusterStatus(
         collusion_threshold=get_policy(api.catalog).collusion_threshold,
@@ -169,6 +174,7 @@ def describe_cluster(
         is_restoring=is_restoring(api.catalog),
         metadata_error=metadata_error,
         delay_causes=sorted({cause for item in reports for cause in item.telemetry.delay_causes.values()}),
+        peer_port_counts={state: port_counts[state] for state in get_args(PeerPortState)},
         matrix_count=len(list_visible_matrices(api.catalog)),
     )
 
@@ -249,11 +255,20 @@ def _list_batches(
 def _find_batch_problems(batch: BatchStatus) -> Iterator[str]:
     if batch.failed_count:
         yield f"batch {batch.name}: {batch.failed_count:,} failed, of {batch.product_count:,} products"
+    parts = {part.index: part.progress for part in batch.parts}
+    unstarted = [f"{index}/{batch.part_count}" for index in batch.absent_part_indexes if index not in parts]
+    causes = (
+        [f"nobody has started part {', '.join(unstarted)}"] if unstarted and has_absent_part(batch) else []
+    )
+    for index in sorted(parts.keys() & batch.absent_part_indexes):
+        cause = parts[index].stop_cause or "its client was killed or cut off"
+        causes.append(f"part {index}/{batch.part_count} has stopped: {cause}")
     if batch.state == "incomplete":
         count = f"{'at least ' * batch.has_silent_part}{batch.succeeded_count:,}"
-        yield f"batch {batch.name} stopped with {count} of {batch.product_count:,} products complete"
-    elif indexes := [str(part.index) for part in batch.parts if part.progress.state == "interrupted"]:
-        yield f"batch {batch.name}: part {', '.join(indexes)} of {batch.part_count} has stopped"
+        complete = f"{count} of {batch.product_count:,} products complete"
+        yield f"batch {batch.name} stopped with {complete}: {'; '.join(causes)}"
+    elif causes:
+        yield f"batch {batch.name}: {'; '.join(causes)}"
     if count_of_files := batch.rejected_input_count:
         yield f"batch {batch.name}: {count_of_files:,} of its input files cannot be scored"
 

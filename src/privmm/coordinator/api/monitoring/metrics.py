@@ -114,7 +114,7 @@ class _ApiCollector(Collector):
         failed_at = max((batch.updated_at for batch in batches if batch.failed_count), default=0.0)
         gauges = [
             ("can_run_jobs", "Whether a private job could run", float(not find_outage(cluster, self._api))),
-            ("backlog_seconds", "The unfinished work at the present speed", workload.backlog_s),
+            ("backlog_seconds", "The time left for the unfinished work", workload.backlog_s),
             ("backlog_macs", "Multiply-adds of the unfinished work", workload.backlog_macs),
             ("speed_macs_per_second", "The present speed, or 0 if unknown", workload.macs_per_second or 0.0),
             ("last_batch_failure_timestamp_seconds", "The last report of a batch with failures", failed_at),
@@ -129,6 +129,7 @@ class _ApiCollector(Collector):
                 gauge.add_metric([str(component), advice], component == workload.bottleneck)
             yield gauge
             yield _create_state_gauge("workers", cluster.worker_counts)
+            yield _create_state_gauge("peer_ports", cluster.peer_port_counts)
             gauges += [
                 (
                     "usable_workers",

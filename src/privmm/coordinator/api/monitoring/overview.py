@@ -17,6 +17,9 @@ from privmm.coordinator.api.monitoring.products import LABEL_SEPARATOR, names_fi
 from privmm.coordinator.api.operations import get_audit_events
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.reports import REPORT_PATH, WORKLOAD_PATH, NodeReport, create_local_report
+from privmm.metadata.audit_records import DataAuditRecord
+from privmm.metadata.batch_records import BatchRecord
+from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import AuditRecord, DataAuditRecord, JobRecord
 from privmm.protocol.authorization import IDENTITY_KEY, has_role
 from privmm.protocol.batch_api import BATCH_MATRIX_NAME_PATTERN, replace_unprintable
@@ -43,14 +46,15 @@ def _get_input_names(job: JobRecord) -> tuple[str, str]:
     return a_match["name"] if a_match else job.a_name, b_match["name"] if b_match else job.b_name
 
 
-def _matches_search(job: JobRecord, search: str) -> bool:
+def _matches_search(catalog: Catalog, job: JobRecord, search: str) -> bool:
     """The name of a batch's input has no unprintable character, and a long one is cut, with an ellipsis."""
-    names = _get_input_names(job)
+    names, batch = _get_input_names(job), catalog.get(BatchRecord, job.batch_id or "")
     fields = (
         LABEL_SEPARATOR.join(names),
         job.id,
         job.run_id,
         job.batch_id,
+        batch.name if batch else None,
         job.a_name,
         job.b_name,
         job.error,
@@ -88,7 +92,7 @@ async def get_overview(call: Call, query: OverviewQuery) -> Overview:
     jobs: Collection[JobRecord] = catalog.get_all(JobRecord).values()
     if search := normalize_text(replace_unprintable(query.search)).strip():
         jobs = await call.map_slices(
-            jobs, lambda items: [job for job in items if _matches_search(job, search)]
+            jobs, lambda items: [job for job in items if _matches_search(catalog, job, search)]
         )
     run_ids, match_count, rows = find_computing_runs(call.api, reports), 0, list[JobRow]()
     phase_counts = status.phase_counts

@@ -50,7 +50,7 @@ def _find_products(
         output_name = f"{item.features}__{item.weights}.{page.format}"
         cause = f"{item.cause}\n{get_failure_kind(item.cause)}" if item.cause else ""
         if search in normalize_text(
-            f"{item.features}{LABEL_SEPARATOR}{item.weights}\n{output_name}\n{cause}"
+            f"{item.features}{LABEL_SEPARATOR}{item.weights}\n{output_name}\n{cause}\n{batch.id}\n{batch.name}"
         ) or names_file(search, (item.features, item.weights)):
             products.append(
                 ProductInfo(batch.id, item.features, item.weights, output_name, item.state, item.cause)

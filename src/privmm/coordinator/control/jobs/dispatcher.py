@@ -62,6 +62,8 @@ _RETURNED_WORKER_FRACTION = 0.95
 _STRIPE_GROWTH_FACTOR = 4
 _LOST_WORKER_FRACTION = 0.25
 """The loss of this fraction of the workers is reported as the cause of a delay."""
+_DEPARTURE_RETENTION_S = 60.0
+"""Housekeeping stores the time of a departure within seconds."""
 _logger = logging.getLogger(__name__)
 
 
@@ -82,6 +84,7 @@ class Dispatcher:
         """A heap of each job's deadline (True), and of the half-way point to it (False)."""
         self._has_timers, self._has_job_recovered = asyncio.Event(), asyncio.Event()
         self._workers: dict[str, WorkerReport] = {}
+        self._departure_times: dict[str, float] = {}
         self._block_counts: dict[str, tuple[int, int]] = {}
         self._stalls: dict[str, float] = {}
         """By run ID: when fewer workers last answered than any plan needs."""
@@ -148,6 +151,7 @@ class Dispatcher:
             delay_causes={key: delay.description for key, delay in delays.items()},
             wait_causes={key: delay.bottleneck for key, delay in delays.items()},
             block_counts=self._block_counts,
+            departure_times=self._departure_times,
             is_leader=True,
         )
 
@@ -214,7 +218,7 @@ class Dispatcher:
                     self._handle_stall(job, responsive_count)
             case messages.FleetReport():
                 previous_size, previous_count = self._get_fleet_size(), self._planner.responsive_count
-                self._workers = {worker.name: worker for worker in report.workers}
+                self._set_workers({worker.name: worker for worker in report.workers})
                 self._block_counts = report.block_counts
                 self._planner.set_fleet(report)
                 if self._get_fleet_size() < previous_size:
@@ -225,6 +229,12 @@ class Dispatcher:
                     self._starter.space.blocked.stalled_jobs.clear()
                     self._preemptor.end_preemption()
                 self._replan_for_larger_fleet(is_growing)
+
+    def _set_workers(self, workers: dict[str, WorkerReport]) -> None:
+        now, times = time.time(), self._departure_times.items()
+        self._departure_times = {name: at for name, at in times if now < at + _DEPARTURE_RETENTION_S}
+        self._departure_times |= dict.fromkeys(self._workers.keys() - workers.keys(), now)
+        self._workers = workers
 
     def _replan_for_larger_fleet(self, is_growing: bool) -> None:
         count = self._planner.responsive_count

@@ -1,0 +1,118 @@
+"""The time left of a running batch: its remaining multiply-adds, over their rate at the bottleneck.
+
+Products end in bursts, since many jobs run at once, but pieces are accepted steadily. So the cluster's work
+is counted in pieces. A slow client lags behind those, so its work is counted in the products that it has
+reported and the rows that it has read. See journal/bottleneck.md.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from privmm.coordinator.api.monitoring.series import Series
+from privmm.metadata.records import JobRecord
+from privmm.protocol.batch_api import BatchEstimate, BatchStatus, Bottleneck
+
+BATCH_WINDOW_S = 600.0
+_MAX_GAP_S = 30.0
+
+
+@dataclass(eq=False)
+class MeasuredJob:
+    record: JobRecord
+    computed_macs: int = 0
+    delivered_fraction: float = 0.0
+    """What is stored, or what its consumer has read."""
+
+    @property
+    def mac_count(self) -> int:
+        return math.prod(self.record.shape)
+
+
+class _Stage:
+    """The computation or the delivery of a batch."""
+
+    def __init__(self) -> None:
+        self.remaining_macs = 0.0
+        self.rate: float | None = None
+        self._series: list[Series] = []
+        """Since the first sample, and since the first progress, which uploads and first shares precede."""
+        self._progressed_at = self._idle_s = 0.0
+
+    def add_sample(self, now: float, total_macs: float, remaining_macs: float) -> None:
+        """Between two bursts of progress the rate stays as it is, until the gap is long enough for a stall."""
+        has_progress = bool(self._series) and total_macs > self._series[0].total
+        for series in self._series:
+            series.add_sample(now, total_macs)
+        gap_s = now - self._progressed_at
+        if not self._series or (has_progress and len(self._series) == 1):
+            self._series.append(Series(now, total_macs))
+        if has_progress or gap_s > min(self._series[0].waiting_s / 2, _MAX_GAP_S):
+            rates = (series.compute_rate(BATCH_WINDOW_S) for series in reversed(self._series))
+            self.rate, self._idle_s = next(filter(None, rates), None), 0.0
+        else:
+            self._idle_s = gap_s
+        self.remaining_macs = max(0.0, remaining_macs)
+        self._progressed_at = now if has_progress else self._progressed_at
+
+    def estimate_time(self) -> float | None:
+        return max(0.0, self.remaining_macs / self.rate - self._idle_s) if self.rate else None
+
+
+class BatchMeter:
+    def __init__(self, status: BatchStatus) -> None:
+        self._status = status
+        self.computed_macs = 0
+        """Of its jobs, since this meter started. The caller adds to it."""
+        self._computation, self._delivery = _Stage(), _Stage()
+        self._unended_macs = self._computed_offset = self._delivered_macs = 0.0
+
+    @property
+    def remaining_macs(self) -> float:
+        return self._computation.remaining_macs
+
+    def add_sample(self, now: float, status: BatchStatus, running_jobs: Sequence[MeasuredJob]) -> None:
+        parts = [part.progress for part in status.parts]
+        reported_macs = sum(part.finished_macs for part in parts)
+        self._unended_macs = sum(part.remaining_macs for part in parts if part.state == "running")
+        if _list_runs(status) != _list_runs(self._status):
+            self._delivery, self._delivered_macs = _Stage(), 0.0
+        # A job ends before its part reports the product. The totals keep such jobs, by never falling.
+        offset = reported_macs + sum(job.computed_macs for job in running_jobs) - self.computed_macs
+        is_comparable = (_list_runs(status), status.failed_count) == (
+            _list_runs(self._status),
+            self._status.failed_count,
+        )
+        self._computed_offset = max(offset, self._computed_offset) if is_comparable else offset
+        # A consumer may take any time after a product's last row, so only one such product counts.
+        read_macs = sum(
+            job.delivered_fraction * job.mac_count for job in running_jobs if job.delivered_fraction < 1
+        )
+        read_macs += max((job.mac_count for job in running_jobs if job.delivered_fraction == 1), default=0)
+        self._delivered_macs = max(self._delivered_macs, reported_macs + read_macs)
+        total_macs, self._status = reported_macs + self._unended_macs, status
+        self._computation.add_sample(
+            now, self.computed_macs, total_macs - self._computed_offset - self.computed_macs
+        )
+        self._delivery.add_sample(now, self._delivered_macs, total_macs - self._delivered_macs)
+
+    def estimate_end(self, bottleneck: Bottleneck | None) -> BatchEstimate:
+        status, states = self._status, [part.progress.state for part in self._status.parts]
+        unended_count = max(0, status.product_count - status.succeeded_count - status.failed_count)
+        running_count = (
+            unended_count * states.count("running") / (status.part_count - states.count("finished"))
+        )
+        if not self._unended_macs:
+            return BatchEstimate(1 - unended_count / max(1, status.product_count))
+        remaining_count = running_count * self._delivery.remaining_macs / self._unended_macs
+        is_client_behind = bottleneck == "client" or not self.remaining_macs
+        stage = self._delivery if is_client_behind else self._computation
+        return BatchEstimate(
+            1 - (unended_count - running_count + remaining_count) / max(1, status.product_count),
+            stage.rate and 3600 * stage.rate * running_count / self._unended_macs,
+            stage.estimate_time(),
+        )
+
+
+def _list_runs(status: BatchStatus) -> list[str]:
+    return [part.progress.run_id for part in status.parts]
