@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 Floats = NDArray[np.float64]
 Indexes = NDArray[np.intp]
@@ -96,6 +96,8 @@ class Refusal(msgspec.Struct, frozen=True):
 
 class ToleranceError(InvalidInputError):
     """A product was computed, and is withheld."""
+
+    kind = FailureKind.TOLERANCE
 
 
 class LimitCheck:

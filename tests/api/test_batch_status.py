@@ -10,7 +10,7 @@ import pytest
 from privmm.coordinator.api.monitoring import batches
 from privmm.metadata.batch_records import BatchPartRecord, ProductPageRecord
 from privmm.protocol.batch_api import MAX_CAUSE_COUNT, PAGE_PRODUCT_COUNT, FailureCause
-from privmm.protocol.failure_kinds import FailureGroups, redact_cause
+from privmm.protocol.failure_kinds import FailureGroups
 from tests.api.test_operations import connect_workers, read_metrics
 from tests.waiting import wait_until
 
@@ -68,7 +68,7 @@ FAILURE = [("a", "w", "failed", "a cause")]
 def test_causes_are_grouped_by_kind_and_their_counts_add_up():
     causes = [f"the deadline of 60 s passed when the job was {index}% complete" for index in range(100)]
     causes += ["the deadline of 60 s passed while the job was queued behind others"] * 108
-    causes += [redact_cause(f"features 'a': a missing value on line {line}") for line in range(50)]
+    causes += [f"features: a missing value on line {line}" for line in range(50)]
     causes += [f"{count} chunks of an input are lost" for count in range(30)]
     causes += [f"the rare cause {letter}" for letter in "abcdefghijklmnopqrstuvwxyz"]
     failures = [FailureCause(cause, 1, [f"{index:03}"]) for index, cause in enumerate(causes)]

@@ -1,13 +1,16 @@
 """A batch's record outlives its data, so its causes of failure quote no row ID, column name or value."""
 
+import errno
 import gzip
+import json
 from pathlib import Path
+from unittest.mock import Mock
 
+import numpy as np
 import pandas as pd
 import pytest
 
 from privmm import JobFailedError
-from privmm.client.batch.plan import create_plan
 
 FEATURES = "patient_id,age,hiv_load\nMRN-77001,54,2\nMRN-77002,61,{}\n"
 WEIGHTS = "feature,risk\nage,1\nhiv_load,{}\n"
@@ -21,7 +24,7 @@ CASES = {
     "range": (FEATURES.format(31337), WEIGHTS.format(1), {"features_value_bits": 8}, f"out of range {CELL}"),
     "long row": (FEATURES.format("31337,1"), WEIGHTS.format(1), {}, "features: "),
     "weight": (FEATURES.format(1), WEIGHTS.format(31337.5), {}, "weights: a value that is not a whole"),
-    "label": (FEATURES.format(1), WEIGHTS.format(1).replace("load", "status"), {}, "mismatched"),
+    "label": (FEATURES.format(1), WEIGHTS.format(1).replace("load", "status"), {}, "different names"),
     "overflow": (FEATURES.format(31337 * 10**10), WEIGHTS.format(10**10), {}, "may overflow"),
     "tolerance": (
         FEATURES.format(31337),
@@ -75,7 +78,7 @@ def test_jobs_that_fail_on_the_cluster_have_one_cause(cluster, client):
         for worker in cluster.workers:
             worker.resume()
     [failure] = client.get_batch_status(summary.batch_id).failures
-    assert failure.count == 2 and "deadline" in failure.cause
+    assert failure.count == 2 and "deadline" in failure.cause and summary.is_retryable
 
 
 @pytest.mark.parametrize("text", ["glucose_tolerance", "the tolerance on line 7", "it's the tolerance"])
@@ -94,9 +97,44 @@ def test_words_in_the_name_of_a_partition_decide_no_cause(client):
     assert "not a whole number" in product.cause
 
 
-def test_failure_is_not_searched_for_each_ordinary_file_of_its_input():
-    Path("north").mkdir()
-    for name in ("0.csv", "1.csv", "last part.csv"):
-        Path("north", name).touch()
-    [features] = create_plan({"north": "north"}, {"m": [[1]]}, "scores", {}).features
-    assert features.redacted_paths == ["north", "north/last part.csv"]
+@pytest.mark.parametrize(
+    ("fault", "expected_cause"),
+    [
+        ("features.npy", "features: a file that is corrupt or cannot be read"),
+        ("weights.npy", "weights: a file that is corrupt or cannot be read"),
+        ("shapes", "the features and the weights have different shapes"),
+        ("output", "an output path that cannot be written"),
+    ],
+)
+@pytest.mark.parametrize("options", [{}, {"as_float": True, "format": "csv"}, {"missing_weights": "zero"}])
+def test_each_fault_has_its_own_cause_and_side(client, fault, expected_cause, options):
+    np.save("features.npy", np.ones((40, 3)))
+    np.save("weights.npy", np.ones((3 + (fault == "shapes"), 40)))
+    if fault == "output":
+        Path(f"scores/a__b.{options.get('format', 'npy')}/x").mkdir(parents=True)
+    elif fault != "shapes":
+        Path(fault).write_bytes(Path(fault).read_bytes()[:-99])
+    summary = client.run_batch({"a": "features.npy"}, {"b": "weights.npy"}, "scores", **options)
+    assert [item.cause for item in client.get_batch_status(summary.batch_id).failures] == [expected_cause]
+    assert not summary.is_retryable
+
+
+def test_corrupt_weights_are_blamed_although_the_read_of_the_features_finds_them(client):
+    Path("weights.parquet").write_bytes(b"PAR1 corrupt")
+    for options in ({}, {"missing_weights": "zero"}, {"missing_features": "zero"}):
+        features = pd.DataFrame({"age": [1], "bmi": [2]})
+        summary = client.run_batch({"a": features}, {"b": "weights.parquet"}, "scores", **options)
+        [failure] = client.get_batch_status(summary.batch_id).failures
+        assert failure.cause == "weights: a file that is corrupt or cannot be read"
+
+
+def test_write_error_is_the_cause_of_the_stop(client, run_cli, monkeypatch):
+    for side in ("features", "weights"):
+        Path(side).mkdir()
+        np.save(f"{side}/0.npy", np.ones((1, 1), np.int8))
+    monkeypatch.setattr("privmm.client.job.Job.save", Mock(side_effect=OSError(errno.ENOSPC, "MRN-77001")))
+    arguments = ["batch", "--features", "features", "--weights", "weights", "-o", "scores", "--json"]
+    assert json.loads(run_cli(*arguments, exit_code=75).stdout)["kind"] == "disk_full"
+    cause, text = "a disk of the client is full (No space left on device)", run_cli("batch", "status").stdout
+    assert f"Part 0/1: stopped ({cause})" in text and "interrupted" not in text
+    assert any(cause in problem for problem in client.get_cluster_status().batch_problems)

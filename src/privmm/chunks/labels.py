@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 
 class Axis(NamedTuple):
@@ -95,7 +95,7 @@ def is_matched_by_name(features: Axis, weights: Axis) -> bool:
     if not is_by_name and weights.labels != ():  # A model with only an intercept has no order.
         refusal = refusal or features.reordered or weights.reordered
     if refusal:
-        raise InvalidInputError(refusal)
+        raise InvalidInputError(refusal, kind=FailureKind.AMBIGUOUS_LABELS)
     return is_by_name
 
 

@@ -23,7 +23,7 @@ from privmm.cli.output import (
     print_records,
 )
 from privmm.cli.products import run_options
-from privmm.errors import PrivmmError
+from privmm.errors import InvalidInputError, JobFailedError, PrivmmError
 
 if TYPE_CHECKING:
     from privmm.client import Client
@@ -74,7 +74,7 @@ _INPUT_DIRECTORY = PathOrUrlType(exists=True, file_okay=False)
 )
 @add_option("--client-memory", type=SIZE, default="3GiB", help="Limit on the memory of this process.")
 @add_option("--dry-run", is_flag=True, help="Upload nothing. Print the plan and its estimated costs.")
-@add_option("--json", "as_json", is_flag=True, help="Print the summary as JSON.")
+@json_option
 @run_options
 @pass_target
 def group(as_json: bool, dry_run: bool, **arguments: Any) -> None:
@@ -131,9 +131,8 @@ def group(as_json: bool, dry_run: bool, **arguments: Any) -> None:
         print_line(add_flag_hint(notice, "features"), is_diagnostic=True)
     if summary.failures:
         print_failures(summary.failures)
-        raise click.ClickException(
-            f"{len(summary.failures)} failed; after a repair, a rerun computes only these"
-        )
+        error_type = JobFailedError if summary.is_retryable else InvalidInputError
+        raise error_type(f"{len(summary.failures)} failed; after a repair, a rerun computes only these")
 
 
 @group.command("list")
@@ -177,7 +176,7 @@ def show_batch(client: "Client", batch_id: str | None, as_json: bool) -> None:
     for part in status.parts:
         item = part.progress
         descriptions[part.index] = (
-            f"{item.state}{f' ({item.stop_cause})' if item.stop_cause else ''}, {item.succeeded_count} "
+            f"{f'stopped ({item.stop_cause})' if item.stop_cause else item.state}, {item.succeeded_count} "
             f"succeeded, {item.failed_count} failed, last report at {format_time(part.updated_at)}"
         )
     for index, description in descriptions.items():

@@ -139,7 +139,7 @@ def explain_flags(*sides: str) -> Iterator[None]:
     try:
         yield
     except InvalidInputError as error:
-        raise InvalidInputError(add_flag_hint(str(error), *sides)) from error
+        raise error.reword(add_flag_hint(str(error), *sides)) from error
 
 
 def report_fixed_point(

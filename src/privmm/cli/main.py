@@ -1,5 +1,6 @@
 """The entry point. Command modules import only click at the top, so that `--help` is fast."""
 
+import contextlib
 import os
 import signal
 import sys
@@ -9,24 +10,40 @@ from typing import Any
 import click
 
 from privmm.cli import batch, cluster, controller, coordinator, credential, demo, products, records, worker
-from privmm.cli.output import escape_text
-from privmm.errors import PrivmmError
+from privmm.cli.output import escape_text, print_json_error, start_json_output
+from privmm.errors import FailureKind, PrivmmError, classify_error
 
 _INTERRUPTED_EXIT_CODE = 130
 _BATCH_CLEANUP_TIMEOUT_S = 30.0
 
 
 class _ErrorReportingGroup(click.Group):
+    """Every failure of a command ends here, which chooses its exit status and completes its JSON output."""
+
+    def resolve_command(self, context: click.Context, arguments: list[str]) -> Any:
+        if "--json" in arguments:  # The option's own callback does not run if the command line is wrong.
+            start_json_output(context)
+        return super().resolve_command(context, arguments)
+
     def invoke(self, context: click.Context) -> Any:
         try:
             return super().invoke(context)
-        except BrokenPipeError:
+        except (BrokenPipeError, click.exceptions.Exit):
             raise
-        except (PrivmmError, OSError) as error:
-            raise click.ClickException("\n".join(map(escape_text, str(error).split("\n")))) from error
-        except KeyboardInterrupt:
-            click.echo("Interrupted.", err=True)
-            context.exit(_INTERRUPTED_EXIT_CODE)
+        except click.ClickException as error:
+            print_json_error(error.format_message(), FailureKind.INVALID_INPUT)
+            raise
+        except (Exception, KeyboardInterrupt) as error:
+            kind = classify_error(error)
+            message = "Interrupted." if kind is FailureKind.INTERRUPTED else str(error)
+            print_json_error(message, kind)
+            if kind is FailureKind.INTERRUPTED:
+                click.echo(message, err=True)
+                context.exit(_INTERRUPTED_EXIT_CODE)
+            if kind is FailureKind.OTHER and not isinstance(error, PrivmmError | OSError):
+                raise  # A bug, which needs its traceback.
+            click.ClickException("\n".join(map(escape_text, message.split("\n")))).show()
+            context.exit(os.EX_TEMPFAIL if kind.is_transient else 1)
 
 
 @click.group(
@@ -57,7 +74,14 @@ def root_group() -> None:
 
 def _interrupt_batch(*_: object) -> None:
     """The cleanup may wait for a stalled output store. A rerun recovers from an exit at any point."""
-    timer = threading.Timer(_BATCH_CLEANUP_TIMEOUT_S, os._exit, [_INTERRUPTED_EXIT_CODE])
+    context = click.get_current_context(silent=True)
+
+    def exit_process() -> None:
+        with context.scope(cleanup=False) if context else contextlib.nullcontext():
+            print_json_error("Interrupted.", FailureKind.INTERRUPTED)
+        os._exit(_INTERRUPTED_EXIT_CODE)
+
+    timer = threading.Timer(_BATCH_CLEANUP_TIMEOUT_S, exit_process)
     timer.daemon = True
     timer.start()
     raise KeyboardInterrupt

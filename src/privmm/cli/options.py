@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 import click
 import msgspec
 
+from privmm.cli.output import start_json_output
 from privmm.config import ConfigT, Endpoint, load_config
 from privmm.errors import InvalidInputError
 from privmm.paths import parse_local_path
@@ -98,7 +99,15 @@ def load_node_config(path: Path, role: str, config_type: type[ConfigT], **overri
         raise InvalidInputError(f"invalid setting: {error}") from error
 
 
-json_option = add_option("--json", "as_json", is_flag=True, help="Print JSON.")
+def _select_json(context: click.Context, _: click.Parameter, as_json: bool) -> bool:
+    if as_json:
+        start_json_output(context)
+    return as_json
+
+
+json_option = add_option(
+    "--json", "as_json", is_flag=True, is_eager=True, callback=_select_json, help="Print one JSON document."
+)
 directory_option = add_option(
     "--directory",
     "-d",

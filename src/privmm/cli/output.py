@@ -1,13 +1,19 @@
 """Plain text and JSON output. Text from users and workers is data: it never controls the terminal."""
 
+import contextlib
 import datetime
+import sys
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import click
 
+from privmm.errors import FailureKind
+
 _UNIT_PREFIXES = ("", "k", "M", "G", "T")
 _MAX_EXAMPLE_COUNT = 10
+_JSON_STREAMS_KEY = "privmm.json_streams"
+"""In click's `meta`: the real standard output in a list, which is empty once the document is printed."""
 
 
 def escape_text(text: str) -> str:
@@ -18,12 +24,31 @@ def print_line(text: str, *, is_diagnostic: bool = False) -> None:
     click.echo(escape_text(text), err=is_diagnostic)
 
 
+def start_json_output(context: click.Context) -> None:
+    """Reserve standard output for one JSON document, until the command ends. Other text goes to stderr."""
+    if _JSON_STREAMS_KEY not in context.meta:
+        context.meta[_JSON_STREAMS_KEY] = [sys.stdout]
+        context.find_root().with_resource(contextlib.redirect_stdout(sys.stderr))
+
+
 def print_json(value: object) -> None:
+    """Print the command's document. Do nothing without --json, or after the first."""
     import json
 
     import msgspec
 
-    click.echo(json.dumps(msgspec.to_builtins(value, enc_hook=str), indent=2))
+    context = click.get_current_context(silent=True)
+    if streams := context and context.meta.get(_JSON_STREAMS_KEY):
+        click.echo(json.dumps(msgspec.to_builtins(value, enc_hook=_encode_value), indent=2), streams.pop())
+
+
+def _encode_value(value: Any) -> object:
+    """A NumPy scalar is a number, and a path is text."""
+    return value.item() if hasattr(value, "item") else str(value)
+
+
+def print_json_error(message: str, kind: FailureKind) -> None:
+    print_json({"error": message, "kind": kind.name.lower(), "is_retryable": kind.is_transient})
 
 
 def print_records(

@@ -2,7 +2,6 @@
 
 import contextlib
 import sys
-from concurrent.futures import CancelledError
 from typing import TYPE_CHECKING, Any
 
 import click
@@ -18,7 +17,7 @@ from privmm.cli.inputs import (
 )
 from privmm.cli.options import POSITIVE_NUMBER, add_option, combine_options, fleet_options
 from privmm.cli.output import format_shape, print_line
-from privmm.errors import InvalidInputError, JobFailedError
+from privmm.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from privmm.client import Job
@@ -128,10 +127,7 @@ def multiply_files(
 
 
 def save_product(job: "Job", path: "Location", as_float: bool, names: tuple[str, str] | None = None) -> None:
-    try:
-        job.save(path, as_float=as_float, names=names)
-    except CancelledError as error:
-        raise JobFailedError(str(error)) from error
+    job.save(path, as_float=as_float, names=names)
     print_line(f"Wrote the {format_shape(job.shape)} product to {path}.")
 
 

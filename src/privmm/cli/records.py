@@ -1,6 +1,7 @@
 """`privmm job ...` and `privmm matrix ...`"""
 
 import sys
+from concurrent.futures import CancelledError
 from typing import TYPE_CHECKING, Any
 
 import click
@@ -19,7 +20,7 @@ from privmm.cli.products import (
     save_product,
     tolerance_option,
 )
-from privmm.errors import InvalidInputError
+from privmm.errors import InvalidInputError, JobFailedError
 
 if TYPE_CHECKING:
     from privmm.client import Client
@@ -75,7 +76,10 @@ def show_job(client: "Client", job_id: str, as_json: bool) -> None:
 @pass_client
 def save_job(client: "Client", job_id: str, output: "Location", as_float: bool) -> None:
     """Wait for a job, and write its product to a file."""
-    save_product(client.get_job(job_id), output, as_float)
+    try:
+        save_product(client.get_job(job_id), output, as_float)
+    except (JobFailedError, CancelledError) as error:  # The job has ended, so a retry would fail again.
+        raise InvalidInputError(str(error)) from error
 
 
 @job_group.command("cancel")

@@ -35,8 +35,9 @@ from privmm.client.scoring.conversion import (
 from privmm.client.scoring.links import OutputOptions, ScoreTransform
 from privmm.client.threads import SIGNAL_CHECK_PERIOD_S
 from privmm.client.transport import NotFoundError, create_path
-from privmm.errors import InvalidInputError, JobFailedError, PrivmmError
+from privmm.errors import FailureKind, InvalidInputError, JobFailedError, PrivmmError
 from privmm.protocol.api import JobInfo, JobState, JobStatus, WaitReply, WaitRequest
+from privmm.protocol.failure_kinds import classify_job_error
 from privmm.tolerance import Floats, ToleranceError
 
 MAX_BLOCK_BYTES = 256 << 20
@@ -290,9 +291,11 @@ class Job:
         if self.info.state == "cancelled":
             raise CancelledError(f"job {self.id!r} was cancelled")
         if self.info.state == "failed":
-            raise JobFailedError(f"job {self.id!r} failed: {self.info.error}")
+            raise JobFailedError(
+                f"job {self.id!r} failed: {self.info.error}", kind=classify_job_error(self.info.error or "")
+            )
         if self._is_deleted:
-            raise NotFoundError(f"job {self.id!r} was deleted or has expired")
+            raise NotFoundError(f"job {self.id!r} was deleted or has expired", kind=FailureKind.CANCELLED)
         return manifests[0] if manifests else self._connection.run(self._fetch_manifest())
 
     async def _fetch_manifest(self, timeout_s: float | None = None, route: str = "manifest") -> Manifest:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from privmm.chunks.labels import Axis, is_matched_by_name
 from privmm.client.formats.names import check_unique_names, format_names, is_counter
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 INTERCEPT_PATTERN = re.compile(r"[\W_]*(intercept|const(ant)?|cons|bias)[\W_]*", re.IGNORECASE)
 """Selects the advice of an error, and the rows that missing_features never drops."""
@@ -21,7 +21,8 @@ def get_row_order(features: Axis, weights: Axis, match_by_position: bool) -> lis
         raise InvalidInputError(
             f"The weights' row IDs ({format_names(row_ids)}) are positions in another order, and the "
             "features have no names. Sort the weights by position, give the features column_names, or set "
-            "match_by_position=True if both have the same order."
+            "match_by_position=True if both have the same order.",
+            kind=FailureKind.DIFFERENT_NAMES,
         )
     if names is None or row_ids is None:
         return None
@@ -31,7 +32,8 @@ def get_row_order(features: Axis, weights: Axis, match_by_position: bool) -> lis
         raise InvalidInputError(
             f"The feature names ({format_names(names)}) and the weights' row IDs ({format_names(row_ids)}) "
             f"have nothing in common. {_PARTITION_ADVICE}. Transpose weights that have a column for each "
-            "feature. Use the same names in both, or set match_by_position=True if both have the same order."
+            "feature. Use the same names in both, or set match_by_position=True if both have the same order.",
+            kind=FailureKind.DIFFERENT_NAMES,
         )
     return None
 
@@ -66,4 +68,7 @@ def _order_by_name(names: Sequence[str], row_ids: Sequence[str]) -> list[int]:
     advice += ". Name a column of row IDs in id_column" if missing_names else ""
     if all(map(str.isdecimal, row_ids)):
         advice += ". If the weights' row IDs are row numbers, set their id_column=False to match by position"
-    raise InvalidInputError(f"Feature names and weight row IDs differ; {'; '.join(problems)}. {advice}.")
+    raise InvalidInputError(
+        f"Feature names and weight row IDs differ; {'; '.join(problems)}. {advice}.",
+        kind=FailureKind.DIFFERENT_NAMES,
+    )

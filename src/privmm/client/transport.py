@@ -26,7 +26,7 @@ from privmm.chunks.transfer import ChunkTransfer
 from privmm.client.local_hosts import LocalHosts
 from privmm.client.retry_clock import RetryClock
 from privmm.config import ClientConfig, Endpoint
-from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
+from privmm.errors import ClusterUnavailableError, FailureKind, InvalidInputError, PrivmmError
 from privmm.metadata.attempts import EXPIRED_MESSAGE, create_request_id
 from privmm.metadata.records import CoordinatorRecord
 from privmm.protocol.access_versions import ACCESS_VERSION_HEADER, AccessVersionStore
@@ -261,14 +261,17 @@ class Transport:
         if response.ok:
             return content
         try:
-            message = msgspec.json.decode(content, type=ErrorReply).error
+            reply = msgspec.json.decode(content, type=ErrorReply)
         except msgspec.DecodeError:
-            message = f"HTTP status {response.status}"
+            reply = ErrorReply(f"HTTP status {response.status}")
         if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
-            raise _RetryableError(message)
-        if response.status in (HTTPStatus.FORBIDDEN, HTTPStatus.GONE, HTTPStatus.TOO_MANY_REQUESTS):
-            raise ClusterUnavailableError(message)
-        raise (NotFoundError if response.status == HTTPStatus.NOT_FOUND else InvalidInputError)(message)
+            raise _RetryableError(reply.error)
+        if response.status == HTTPStatus.TOO_MANY_REQUESTS:
+            raise ClusterUnavailableError(reply.error)
+        if response.status in (HTTPStatus.FORBIDDEN, HTTPStatus.GONE):
+            raise ClusterUnavailableError(reply.error, kind=FailureKind.ACCESS_DENIED)
+        error_type = NotFoundError if response.status == HTTPStatus.NOT_FOUND else InvalidInputError
+        raise error_type(reply.error, kind=FailureKind.__members__.get(reply.kind.upper()))
 
     @staticmethod
     def _decode_reply(content: bytes, reply_type: type[ResultT]) -> ResultT:
@@ -276,7 +279,8 @@ class Transport:
             return msgspec.json.decode(content, type=reply_type)
         except msgspec.DecodeError as error:
             raise ClusterUnavailableError(
-                f"cannot decode the coordinator's reply ({error}): use the privmm version that it runs"
+                f"cannot decode the coordinator's reply ({error}): use the privmm version that it runs",
+                kind=FailureKind.OTHER,
             ) from error
 
     def _check_credential(self, causes: Mapping[Endpoint, Exception]) -> None:
@@ -286,7 +290,8 @@ class Transport:
         if all(isinstance(error, ssl.CertificateError) for error in errors):
             raise ClusterUnavailableError(
                 f"the coordinators' certificates are expired or not from the CA in "
-                f"{self._config.credential_directory}: use this cluster's profile ({errors[0]})"
+                f"{self._config.credential_directory}: use this cluster's profile ({errors[0]})",
+                kind=FailureKind.ACCESS_DENIED,
             )
 
     def _check_expiry(self) -> None:
@@ -294,7 +299,8 @@ class Transport:
             raise ClusterUnavailableError(
                 f"the credential in {self._config.credential_directory} expired on "
                 f"{self._expires_at:%Y-%m-%d %H:%M} UTC by this machine's clock, which reads "
-                f"{now:%Y-%m-%d %H:%M}: ask an operator to renew it"
+                f"{now:%Y-%m-%d %H:%M}: ask an operator to renew it",
+                kind=FailureKind.ACCESS_DENIED,
             )
 
 

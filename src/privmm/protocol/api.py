@@ -6,7 +6,7 @@ import msgspec
 
 from privmm.coding.parameters import divide_up
 from privmm.config import GIB
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 from privmm.tolerance import Refusal
 
 MAX_DIMENSION = 2**31 - 1
@@ -106,7 +106,8 @@ def check_inner_dimension(a_column_count: int, b_row_count: int) -> None:
         if a_column_count > b_row_count:
             advice += ". If a column of a is no feature, set id_column or ignore_columns"
         raise InvalidInputError(
-            f"shapes do not match: a has {a_column_count} columns and b has {b_row_count} rows. {advice}"
+            f"shapes do not match: a has {a_column_count} columns and b has {b_row_count} rows. {advice}",
+            kind=FailureKind.DIFFERENT_SHAPES,
         )
 
 
@@ -120,6 +121,8 @@ class Reply(msgspec.Struct, frozen=True, kw_only=True):
 
 class ErrorReply(Reply, frozen=True):
     error: str
+    kind: str = ""
+    """The name of a FailureKind, in lower case."""
 
 
 class UploadRequest(Request, frozen=True):

@@ -5,26 +5,17 @@ only constant phrases and indexes are stored.
 """
 
 import functools
+import os
 import re
 from collections.abc import Iterable
 
+from privmm.errors import FailureKind, InvalidInputError, PrivmmError, classify_error
 from privmm.protocol.batch_api import MAX_CAUSE_COUNT, MAX_EXAMPLE_COUNT, FailureCause
 
-_KINDS_BY_PATTERN = {
-    "the tolerance|tolerance=": "the scores would miss the tolerance",
-    "missing value": "a missing value",
-    "missing row ID": "a missing row ID",
-    "not a whole number": "a value that is not a whole number",
-    "is not a number|is not finite": "a value that is not a finite number",
-    "is outside the range|is beyond": "a value that is out of range",
-    "may overflow": "the product may overflow",
-    "changed while": "an input changed while it was read",
-    "Cannot read|cannot be decoded|does not exist": "an input or product that cannot be read",
-    "not a matrix file": "a file that is not a matrix",
-    "was cancelled|was deleted": "the job was cancelled or deleted",
-}
+_PAIR_KINDS = (FailureKind.DIFFERENT_NAMES, FailureKind.DIFFERENT_SHAPES, FailureKind.AMBIGUOUS_LABELS)
+"""Either input may be at fault."""
 _QUOTATION_PATTERN = re.compile(r"""(?<!\w)b?(?:'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*")""")
-_SIDE_PATTERN = re.compile("(features|weights) ")
+_RANGE_PATTERN = re.compile("the product (does not fit|overflows) ")
 _LINE_PATTERN = re.compile(r"(?:,| on) line ([0-9]+)")
 _CELL_PATTERN = re.compile(r"(?:,| in) row ([0-9]+)(?: \(.*?\))?, column ([0-9]+)")
 _POSITION_PATTERN = re.compile(r" in row \d+, column \d+ \(zero-based\)| on line \d+")
@@ -33,24 +24,23 @@ OTHER_CAUSES = "other causes"
 DEADLINE_PATTERN = re.compile(r"the deadline of \S+ s passed")
 
 
-def redact_cause(message: str, paths: Iterable[str] = ()) -> str:
-    """Return the kind of failure that `message` describes, with its side and position if it has them.
+def redact_error(error: BaseException) -> str:
+    """Return the kind of `error`, with its side and its position if it has them."""
+    kind, subject = classify_error(error), error.subject if isinstance(error, PrivmmError) else None
+    cause = f"{subject[0]}: {kind.value}" if subject and kind not in _PAIR_KINDS else kind.value
+    if isinstance(error, OSError) and error.errno:
+        return f"{cause} ({os.strerror(error.errno)})"
+    # A position follows the path, which may resemble one. Quoted text is the user's.
+    message = _QUOTATION_PATTERN.sub("TEXT", str(error)) if isinstance(error, InvalidInputError) else ""
+    if cells := _CELL_PATTERN.findall(message):
+        return "{} in row {}, column {} (zero-based)".format(cause, *cells[0])
+    lines = _LINE_PATTERN.findall(message)
+    return f"{cause} on line {lines[-1]}" if lines else cause
 
-    The user's own text does not count: quoted names and values, `paths`, and the paths below those.
-    """
-    side = _SIDE_PATTERN.match(message)
-    for path in sorted(paths, key=len, reverse=True):
-        message = re.sub(rf"(?<![\w'\"]){re.escape(path)}(?:/[^\s,:]*|(?!\w))", "PATH", message)
-    message = _QUOTATION_PATTERN.sub("TEXT", message)
-    kinds = (kind for pattern, kind in _KINDS_BY_PATTERN.items() if re.search(pattern, message))
-    cause = next(kinds, "invalid or mismatched inputs")
-    if side:
-        cause = f"{side[1]}: {cause}"
-    if cell := _CELL_PATTERN.search(message):
-        cause += f" in row {cell[1]}, column {cell[2]} (zero-based)"
-    elif line := _LINE_PATTERN.search(message):
-        cause += f" on line {line[1]}"
-    return cause
+
+def classify_job_error(message: str) -> FailureKind:
+    """Only a product that exceeds its bound would fail again on any fleet."""
+    return FailureKind.OVERFLOW if _RANGE_PATTERN.match(message) else FailureKind.JOB_FAILED
 
 
 @functools.lru_cache(1024)

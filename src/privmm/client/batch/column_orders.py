@@ -7,7 +7,7 @@ from privmm.client.batch.plan import BatchPlan
 from privmm.client.connection import Connection
 from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.models import check_missing_features, remove_intercept
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 _Order = tuple[str, ...]
 
@@ -30,14 +30,15 @@ class OrderChecker:
         # Writing the output would raise this too, but only after the product is computed.
         refusal = features.refusals.undeclared_rows or weights.refusals.undeclared_columns
         if refusal and self._plan.output_directory and self._plan.options.format != "npy":
-            raise InvalidInputError(refusal)
+            raise InvalidInputError(refusal, kind=FailureKind.AMBIGUOUS_LABELS)
         if is_by_name or lists_only_intercept:
             return
         for factor, other in ((features, weights), (weights, features)):
             if conflict := self._get_conflict(factor):
                 raise InvalidInputError(
                     f"the {other.side} are matched by position, but the {factor.side} {conflict}. "
-                    f"Save the {other.side} as a table with the features' names"
+                    f"Save the {other.side} as a table with the features' names",
+                    kind=FailureKind.DIFFERENT_NAMES,
                 )
 
     def _find_conflict(self, factor: Factor) -> str | None:

@@ -14,6 +14,7 @@ from privmm.client.pairing import read_manifest
 from privmm.client.scoring.links import NOT_LOGISTIC_INDEX_NAME
 from privmm.client.scoring.preparation import Preparer
 from privmm.errors import InvalidInputError
+from privmm.tolerance import ToleranceError
 
 
 class BatchContext:
@@ -22,14 +23,17 @@ class BatchContext:
         self.preparer = Preparer(client._connection, plan.scoring, plan.features, plan.weights)
         self.order_checker = OrderChecker(client._connection, plan)
 
-    def find_refusals(self, products: Sequence[Product]) -> dict[Product, str]:
+    def find_refusals(self, products: Sequence[Product]) -> dict[Product, InvalidInputError]:
         """Return the cause for each product that would miss the tolerance again, or has the wrong link."""
         models = {product.weights for product in products} if self.plan.options.link else ()
         refused_models = {item for item in models if self._read_id_name(item) == NOT_LOGISTIC_INDEX_NAME}
-        return self.ledger.find_refusals(products, self.preparer.get_variant) | {
-            product: f"link='logistic' is wrong for the weights {product.weights.name!r}, which are from a "
-            "multinomial model, a regressor or another model with other probabilities. "
-            "Score them in a batch without link, or fit a binary logistic model for each outcome"
+        causes = self.ledger.find_refusals(products, self.preparer.get_variant)
+        return {product: ToleranceError(cause) for product, cause in causes.items()} | {
+            product: InvalidInputError(
+                f"link='logistic' is wrong for the weights {product.weights.name!r}, which are from a "
+                "multinomial model, a regressor or another model with other probabilities. "
+                "Score them in a batch without link, or fit a binary logistic model for each outcome"
+            )
             for product in products
             if product.weights in refused_models
         }

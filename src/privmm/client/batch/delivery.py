@@ -40,9 +40,9 @@ _MIN_BUFFER_BYTES = 16 << 20
 class Delivery(NamedTuple):
     status: JobStatus | None
     """Only one of the products of a pack has it."""
-    failure_cause: str | None
+    error: BaseException | None
     job_error: str | None = None
-    """The cluster's own cause, if the job failed there. Unlike `failure_cause`, it quotes no input."""
+    """The cluster's own cause, if the job failed there. Unlike `error`, it quotes no input."""
     spool: Spool | None = None
     """Where the product is durable, if its output is yet to be formatted."""
 
@@ -68,7 +68,7 @@ class Deliverer:
                 deliveries = [deliver(product, job)]
         self._ledger.verify_lease()
         self._ledger.write_records()
-        if successes := [index for index, item in enumerate(deliveries) if item.failure_cause is None]:
+        if successes := [index for index, item in enumerate(deliveries) if item.error is None]:
             with suppress(NotFoundError):
                 status = (
                     job.acknowledge() if isinstance(job, StreamedJob | DetachableJob) else job.get_status()
@@ -92,7 +92,7 @@ class Deliverer:
             try:
                 scores = PackScores(job, file)
             except _PRODUCT_ERRORS as error:
-                return [Delivery(None, str(error), job.info.error)] * len(packed.products)
+                return [Delivery(None, error, job.info.error)] * len(packed.products)
 
             def deliver_model(product: Product) -> Delivery:
                 self._budget.raise_if_aborted()
@@ -113,7 +113,7 @@ class Deliverer:
             if isinstance(error, ToleranceError) and self._plan.output_directory:
                 name = job.info.a_name if isinstance(product.weights.source, Matrix) else job.info.b_name
                 self._ledger.record_refusal(product, str(error), split_variant(name)[1])
-            return Delivery(None, str(error), job.info.error)
+            return Delivery(None, error, job.info.error)
 
     def _write_output(self, product: Product, job: Job) -> None:
         plan, as_float = self._plan, product.scoring.as_float

@@ -252,7 +252,7 @@ def estimate_batch(plan: BatchPlan, client: CoreClient) -> BatchEstimate:
     )
     context = BatchContext(client, plan, ledger)
     estimator, refusals = _Estimator(context, estimate), context.find_refusals(products)
-    estimate.failures |= {item.output_name: cause for item, cause in refusals.items()}
+    estimate.failures |= {item.output_name: str(error) for item, error in refusals.items()}
     estimator.add_products([product for product in products if product not in refusals])
     if estimate.plans:
         estimator.add_costs()

@@ -20,7 +20,7 @@ from privmm.client.formats.source import ReadError, translate_read_errors
 from privmm.client.formats.streams import is_stream
 from privmm.client.formats.suffixes import get_suffix
 from privmm.client.scoring.factors import Factor
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 from privmm.protocol.api import MatrixSizeError
 
 _NON_DATA_PATTERN = re.compile(
@@ -108,7 +108,9 @@ class Input(Factor):
         self.check_unchanged()
         with translate_read_errors(self.description):
             if self.content_key is not None and self._compute_key() != self.content_key:
-                raise InvalidInputError(f"{self.description} changed while the batch ran")
+                raise InvalidInputError(
+                    f"{self.description} changed while the batch ran", kind=FailureKind.CHANGED_INPUT
+                )
 
     def _compute_key(self) -> str | None:
         if (version := self._get_version()) is None:
@@ -172,12 +174,6 @@ class FileInput(Input):
             return row_count * row_bytes
         return 0  # The upload reports the cause.
 
-    @cached_property
-    def redacted_paths(self) -> list[str]:
-        """The input's path, and those below it whose end `redact_cause` cannot find by itself."""
-        names = (name for name in self._files if re.search(r"/.*[\s,:]", name))
-        return [str(self._location), *(str(self._files[name].location) for name in names)]
-
     def check_unchanged(self) -> None:
         files = self._list_files()
         # A directory that was written again with the same content may have been read while incomplete.
@@ -186,7 +182,9 @@ class FileInput(Input):
             for name, status in files.items()
             if status.location != self._location
         ):
-            raise InvalidInputError(f"{self._location} changed while the batch ran")
+            raise InvalidInputError(
+                f"{self._location} changed while the batch ran", kind=FailureKind.CHANGED_INPUT
+            )
 
     def _get_version(self) -> object:
         """Sizes, times and HTTP validators do not identify content: a write may change none of them."""

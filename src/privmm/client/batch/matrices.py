@@ -58,7 +58,7 @@ class BatchMatrices:
         self.uploaded_sizes: list[int] = []
         self._names_by_notice: dict[str, list[str]] = {}
         self._matrices: dict[Slot, Matrix] = {}
-        self._errors: dict[Slot, str] = {}
+        self._errors: dict[Slot, InvalidInputError] = {}
         self._slot_locks: dict[Slot, threading.Lock] = {}
         self._features_by_variant: dict[str, Input] = {}
         self._found_matrices: dict[Input, list[Matrix]] = {}
@@ -80,7 +80,7 @@ class BatchMatrices:
         try:
             variant = self._preparer.get_variant(product.features)
         except InvalidInputError as error:
-            raise InvalidInputError(_describe_error(product.features, error)) from error
+            raise _describe_error(product.features, error) from error
         self._features_by_variant.setdefault(variant, product.features)
         return Slot(product.features, variant), Slot(product.weights, variant)
 
@@ -119,7 +119,7 @@ class BatchMatrices:
     def get_matrix(self, slot: Slot) -> Matrix:
         return self._matrices[slot]
 
-    def get_error(self, slot: Slot) -> str | None:
+    def get_error(self, slot: Slot) -> InvalidInputError | None:
         return self._errors.get(slot)
 
     def restore_if_deleted(self, slot: Slot) -> bool:
@@ -187,5 +187,6 @@ class BatchMatrices:
                 self._client.delete(matrix)
 
 
-def _describe_error(item: Input, error: InvalidInputError) -> str:
-    return f"{item.side} {item.name!r}: {error}"
+def _describe_error(item: Input, error: InvalidInputError) -> InvalidInputError:
+    side, name = error.subject = error.subject or (item.side, item.name)
+    return error.reword(f"{side} {name!r}: {error}")

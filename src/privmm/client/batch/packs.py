@@ -20,7 +20,7 @@ from privmm.client.scoring.layouts import Layout
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.scoring.sources import FixedWeights, ScaledLabels
 from privmm.client.upload import UploadSource
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 MIN_MODEL_COUNT = 8
 """Fewer models keep a job each, which streams straight into its output."""
@@ -54,7 +54,9 @@ class Pack(Input):
     def join_models(self, preparer: Preparer) -> UploadSource:
         sources = [preparer.prepare_weights(weights, self._features) for weights in self.models]
         if [item.column_count for item in sources] != [item.column_count for item in self.models.values()]:
-            raise InvalidInputError("the weights changed while they were read")
+            raise InvalidInputError(
+                "the weights changed while they were read", kind=FailureKind.CHANGED_INPUT
+            )
         return _JoinedWeights(sources)
 
     def _get_version(self) -> object:

@@ -18,7 +18,6 @@ import msgspec
 from privmm.client.batch.arbitration import RunArbiter
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.identity import create_identity
-from privmm.client.batch.inputs import FileInput
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.work import estimate_macs
@@ -43,7 +42,7 @@ from privmm.protocol.batch_api import (
     ProductOutcome,
     ProductPage,
 )
-from privmm.protocol.failure_kinds import FailureGroups, redact_cause
+from privmm.protocol.failure_kinds import FailureGroups, redact_error
 
 REPORT_PERIOD_S = PART_LEASE_S / 7
 
@@ -88,20 +87,9 @@ class PartReporter:
         """The cluster drops a report that a later one has overtaken, and its page with it."""
 
     def record_outcome(self, product: Product, delivery: Delivery) -> None:
-        if delivery.failure_cause is None:
+        if delivery.error is None:
             return
-        paths = [
-            path
-            for item in product.inputs
-            if isinstance(item, FileInput)
-            for path in item.redacted_paths
-            if path in delivery.failure_cause
-        ]
-        if self._plan.output_directory:
-            paths.append(str(self._plan.output_directory / product.output_name))
-        cause = _truncate_text(
-            delivery.job_error or redact_cause(delivery.failure_cause, paths), MAX_CAUSE_LENGTH
-        )
+        cause = _truncate_text(delivery.job_error or redact_error(delivery.error), MAX_CAUSE_LENGTH)
         with self._lock:
             self._causes[product] = cause
             self._failures.add_failure(FailureCause(cause, 1, [_truncate_text(product.output_name)]))
@@ -195,7 +183,7 @@ class PartReporter:
                 raise
             if self._takeover_error and isinstance(error, Exception):
                 raise self._takeover_error from error
-            self.update_progress(state="interrupted")
+            self.update_progress(state="interrupted", stop_cause=redact_error(error))
             conflict = None
             with contextlib.suppress(PrivmmError, TimeoutError, concurrent.futures.CancelledError):
                 conflict = self._connection.start(self._send_changes()).result(CLEANUP_TIMEOUT_S).conflict

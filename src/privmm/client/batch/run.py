@@ -29,7 +29,7 @@ from privmm.client.formats import OUTPUT_SUFFIXES
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.threads import ThreadPool
 from privmm.client.transport import NotFoundError, create_path
-from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.errors import ClusterUnavailableError, PrivmmError, classify_error
 from privmm.protocol.batch_api import BOTTLENECK_ADVICE, PART_LEASE_S
 
 Connector = Callable[[bool], AbstractContextManager[CoreClient]]
@@ -63,6 +63,7 @@ class _Run:
         self._plan, self._ledger = plan, ledger
         self._lock = threading.Lock()
         self._finished_count = self._mac_count = 0
+        self._are_failures_transient = not plan.input_failures
         self._summary = BatchSummary(
             batch_id=ledger.batch_id, failures=dict(plan.input_failures), ignored_paths=plan.ignored_paths
         )
@@ -180,6 +181,7 @@ class _Run:
     def summarize_outputs(self) -> BatchSummary:
         ledger, summary = self._ledger, self._summary
         summary.batch_id, summary.stale_paths = ledger.batch_id, self._list_stale_paths()
+        summary.is_retryable = bool(summary.failures) and self._are_failures_transient
         if complete := ledger.records:
             summary.error_bound = max(record.error_bound for record in complete.values())
             summary.fractional_bits = max(record.fractional_bits for record in complete.values())
@@ -225,8 +227,9 @@ class _Run:
         summary, status = self._summary, delivery.status
         with self._lock:
             self._finished_count += 1
-            if delivery.failure_cause is not None:
-                summary.failures[product.output_name] = delivery.job_error or delivery.failure_cause
+            if delivery.error is not None:
+                summary.failures[product.output_name] = delivery.job_error or str(delivery.error)
+                self._are_failures_transient &= classify_error(delivery.error).is_transient
             else:
                 summary.computed_count += 1
                 summary.succeeded_count += 1
@@ -237,7 +240,7 @@ class _Run:
                 summary.downloaded_bytes += get_result_size((status.shape[0], status.shape[2]))
                 self._mac_count += math.prod(status.shape)
             self._report_progress(
-                f"{'wrote' if delivery.failure_cause is None else 'failed'} {product.output_name}",
+                f"{'wrote' if delivery.error is None else 'failed'} {product.output_name}",
                 remaining_s,
             )
 

@@ -124,7 +124,7 @@ class BatchRunner:
         self._matrices.release_all()
 
     def _report_delivery(self, product: Product, delivery: Delivery) -> None:
-        self._calls.record_outcome(delivery.failure_cause is not None)
+        self._calls.record_outcome(delivery.error is not None)
         self._report_to_caller(product, delivery)
 
     def _get_job_id(self, product: Product) -> str:
@@ -218,7 +218,7 @@ class BatchRunner:
                 self._order_checker.check_pair(*product.inputs)  # A misread header explains any other error.
             for slot in self._slots[product]:
                 if error := matrices.get_error(slot):
-                    raise InvalidInputError(error)
+                    raise error.reword(str(error))
             if not is_checked:
                 self._order_checker.check_pair(*product.inputs)
 
@@ -250,7 +250,7 @@ class BatchRunner:
                 check(product)
             except InvalidInputError as error:
                 for member in product.unpack():
-                    self._report_delivery(member, Delivery(None, str(error)))
+                    self._report_delivery(member, Delivery(None, error))
             else:
                 valid_products.append(product)
         return valid_products
@@ -296,7 +296,7 @@ class BatchRunner:
                 if isinstance(products[0], PackedProduct):
                     unpacked += products[0].products
                 else:
-                    self._report_delivery(products[0], Delivery(None, str(error)))
+                    self._report_delivery(products[0], Delivery(None, error))
                 self._budget.release()
                 return
             jobs = None

@@ -26,11 +26,11 @@ from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.source import READ_SIZE_BYTES
 from privmm.client.job import Job
 from privmm.client.threads import ThreadPool
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 _THREAD_COUNT = 2
 
-OutcomeReporter = Callable[[str | None], None]
+OutcomeReporter = Callable[[InvalidInputError | None], None]
 """Gets the cause of a failure, or None once the output is complete."""
 
 
@@ -62,7 +62,8 @@ def translate_denied_replacement(product: Product) -> Iterator[None]:
             raise
         raise InvalidInputError(
             f"permission to replace {product.output_name} or its metadata file is denied. "
-            "Have its owner delete it, or choose another output directory"
+            "Have its owner delete it, or choose another output directory",
+            kind=FailureKind.BLOCKED_OUTPUT,
         ) from error
 
 
@@ -177,7 +178,7 @@ class TextFormatter:
         except BaseException as error:
             self._error = self._error or error
 
-    def _write_output(self, spool: Spool, file: BinaryIO, product: Product) -> str | None:
+    def _write_output(self, spool: Spool, file: BinaryIO, product: Product) -> InvalidInputError | None:
         """Return the cause of a failure that concerns only this product."""
         spooled = spool.index.products[_get_key(product)]
         try:
@@ -197,7 +198,7 @@ class TextFormatter:
                     float_dtype=self._plan.options.float_dtype,
                 )
         except InvalidInputError as error:
-            return str(error)
+            return error
         self._ledger.record_output(product, spooled.error_bound, spooled.fractional_bits)
         return None
 

@@ -25,6 +25,8 @@ class BatchSummary(msgspec.Struct, kw_only=True):
     """The outputs that were already complete."""
     failures: dict[str, str]
     """The cause, by the name of an output or by the path of an input that is not a matrix."""
+    is_retryable: bool = False
+    """Whether there are failures, and the same call may succeed later."""
     ignored_paths: list[str]
     """Hidden files and the like in an input directory."""
     stale_paths: list[str] = []

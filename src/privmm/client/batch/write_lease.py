@@ -13,7 +13,7 @@ import msgspec
 
 from privmm.client.batch.ledger_store import LEASE_SUFFIX, get_store_location, list_leases, parse_store_part
 from privmm.client.formats import Location
-from privmm.errors import InvalidInputError, PrivmmError
+from privmm.errors import FailureKind, InvalidInputError, PrivmmError
 from privmm.protocol.batch_api import have_common_products
 
 _HELD, _REVOKED, _RELEASED = b"held", b"revoked", b"released"
@@ -23,9 +23,13 @@ _FORCE_ADVICE = "Make sure that it has stopped, and then set force_takeover (--f
 class TakeoverError(PrivmmError):
     """A later run has revoked the lease. Unlike an InvalidInputError, it ends the whole run."""
 
+    kind = FailureKind.CONCURRENT_RUN
+
 
 class ConcurrentRunError(InvalidInputError):
     """Another process may write the same outputs, so this run does not start."""
+
+    kind = FailureKind.CONCURRENT_RUN
 
 
 class _Claim(msgspec.Struct, frozen=True):

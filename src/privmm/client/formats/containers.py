@@ -151,7 +151,7 @@ class _Vectors(NamedTuple):
             with translate_read_errors(self.description):
                 values = self.read_labels(path, self.container.open_vector(path))
         except InvalidInputError as error:
-            if isinstance(error, ReadError) and error.is_transient:
+            if isinstance(error, ReadError) and error.kind.is_transient:
                 raise
             raise _UndeclaredAxisError(f"has the unreadable coordinate {path!r} ({error})") from error
         if len(values) != length:

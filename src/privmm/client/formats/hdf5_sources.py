@@ -14,7 +14,7 @@ from privmm.client.formats.datasets import PACKING_DEFAULTS, RAW_ADVICE, ArrayDe
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import READ_SIZE_BYTES
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 _H5D_FILL_VALUE_USER_DEFINED = 2
 _NETCDF_BYTE_FILL_VALUES = {"int8": -127, "uint8": 255}
@@ -149,7 +149,10 @@ def _check_external_files(dataset: Any, description: str) -> list[Path]:
             )
         size_bytes += min(size, path.stat().st_size - offset)
     if size_bytes < dataset.nbytes:
-        raise InvalidInputError(f"{description} keeps its values in a truncated file. Restore that file.")
+        raise InvalidInputError(
+            f"{description} keeps its values in a truncated file. Restore that file.",
+            kind=FailureKind.UNREADABLE,
+        )
     return [Path(prefix, name) for name, _, _ in segments]
 
 

@@ -51,7 +51,7 @@ class HttpVersion:
                 _remove_credentials(response.url), response.headers.copy()
             )
         if _has_other_version(response, expected):
-            raise OSError(
+            raise ConnectionError(
                 "it changed while it was read, or a cache or a mirror holds another version: the ETag or "
                 "Last-Modified of its responses differ. Wait for its writer, or for the cache to expire."
             )

@@ -32,7 +32,7 @@ from privmm.client.formats.suffixes import (
     parse_location,
 )
 from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, FloatConverter, ValueConverter
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 _LABEL_ATTRIBUTES = ("columns", "column_names", "colnames", "var_names", "coords", "to_pandas")
 _FLAG_OPTIONS = [name for name, kind in ReadOptions.__annotations__.items() if kind == bool | None]
@@ -178,7 +178,7 @@ def _open_location(
     elif location.is_directory():
         return PartitionedTable(location, options, _open_table).create_reader(needs_dtype_bits)
     else:
-        raise InvalidInputError(f"{location} does not exist.")
+        raise InvalidInputError(f"{location} does not exist.", kind=FailureKind.UNREADABLE)
     reader.add_version_check(lambda: _list_statuses(location), statuses)
     return reader
 

@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import BinaryIO
 
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 from privmm.private_files import synchronize_directory
 
 
@@ -208,9 +208,15 @@ class LocalLocation(Location):
 
     def check_writable(self) -> None:
         if not self.is_directory():
-            raise InvalidInputError(f"The output directory {self} does not exist. Create it first.")
+            raise InvalidInputError(
+                f"The output directory {self} does not exist. Create it first.",
+                kind=FailureKind.BLOCKED_OUTPUT,
+            )
         if not os.access(self.path, os.W_OK | os.X_OK):
-            raise InvalidInputError(f"The output directory {self} is not writable. Choose another.")
+            raise InvalidInputError(
+                f"The output directory {self} is not writable. Choose another.",
+                kind=FailureKind.BLOCKED_OUTPUT,
+            )
 
     def create_directory(self) -> None:
         self.path.mkdir(parents=True, exist_ok=True)

@@ -20,7 +20,7 @@ from privmm.client.formats.options import ReadSettings, convert_to_list
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
 from privmm.client.formats.spools import Spool, SpooledArray
 from privmm.client.formats.values import FloatConverter, IntegerBlock, ValueConverter
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 _RUN_CELL_COUNT = 1 << 21
 _INTEGER_PATTERN = re.compile(r"-?[0-9]{1,30}")
@@ -131,7 +131,9 @@ class LongTable:
     def _sort_runs(self, converter: ValueConverter, block_starts: Sequence[int]) -> Iterator[_Run]:
         """Cells beyond the last of `block_starts` are left out."""
         spool, cell_count = Spool(self._options.get("memory_budget")), 0
-        error = InvalidInputError(f"{self._description} changed while it was read.")
+        error = InvalidInputError(
+            f"{self._description} changed while it was read.", kind=FailureKind.CHANGED_INPUT
+        )
         for (row_ids, codes), values in self._read_cells(converter):
             try:
                 positions = _find_indexes(row_ids, self._rows) * len(self._columns)

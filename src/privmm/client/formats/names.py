@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from privmm.client.formats.options import ReadSettings
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 _MAX_LISTED_NAME_COUNT = 10
 _MISSING_IDS = frozenset(
@@ -35,7 +35,9 @@ def format_row_ids(description: str, ids: Iterable[object], first_row: int = 0) 
     for label in ids:
         if label is None or label != label or (isinstance(label, str | bytes) and not label.strip()):
             raise InvalidInputError(
-                f"{description}, row {first_row + len(labels)}: missing row ID. Fill it in or remove the row."
+                f"{description}, row {first_row + len(labels)}: missing row ID. "
+                "Fill it in or remove the row.",
+                kind=FailureKind.MISSING_ROW_ID,
             )
         labels.append(label if type(label) is str else format_label(label))
     return labels
@@ -51,7 +53,8 @@ def check_text_ids(
     row = next(row for row, row_id in enumerate(ids) if row_id in _MISSING_IDS)
     raise InvalidInputError(
         f"{locate(row)}: missing row ID ({ids[row]!r}). Fill it in or remove the row, "
-        "or set raw_values=True if that text is the ID."
+        "or set raw_values=True if that text is the ID.",
+        kind=FailureKind.MISSING_ROW_ID,
     )
 
 

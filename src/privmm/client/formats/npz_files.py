@@ -14,7 +14,7 @@ from privmm.client.formats.containers import Container, add_labels, get_vector_l
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 _SPARSE_COMPONENTS = ("data", "indices", "indptr", "offsets", "coords", "row", "col")
 _SPARSE_METADATA = ("format", "shape", "_is_array")
@@ -54,7 +54,8 @@ def _open_sparse_members(description: str, members: Mapping[str, NpyStream]) -> 
     row_offsets = offsets.read_array()
     if row_offsets[0] != 0 or row_offsets[-1] > data.shape[0] or (np.diff(row_offsets) < 0).any():
         raise InvalidInputError(
-            f"{description} is corrupt: indptr does not match data. Save the matrix again."
+            f"{description} is corrupt: indptr does not match data. Save the matrix again.",
+            kind=FailureKind.UNREADABLE,
         )
 
     def read_rows(start: int, stop: int) -> NDArray[Any]:

@@ -15,7 +15,7 @@ from privmm.client.formats.suffixes import (
     get_suffix,
     parse_location,
 )
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 
 def check_output_path(path: PathOrUrl) -> None:
@@ -28,7 +28,10 @@ def check_output_path(path: PathOrUrl) -> None:
     location.parent.check_writable()
     with suppress(PermissionError):
         if location.is_directory():
-            raise InvalidInputError(f"The output path {location} is a directory. Give a file name.")
+            raise InvalidInputError(
+                f"The output path {location} is a directory. Give a file name.",
+                kind=FailureKind.BLOCKED_OUTPUT,
+            )
 
 
 def write_matrix(

@@ -22,7 +22,7 @@ from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.spools import Spool
 from privmm.client.formats.tables import ArrowLayout, get_batch_values
 from privmm.client.formats.values import IntegerBlock, ValueConverter
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 _LOCAL_BUFFER_BYTES = 1 << 14
 _REMOTE_BAND_BYTES = 32 << 20
@@ -104,7 +104,8 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
     except pa.ArrowInvalid as error:
         raise InvalidInputError(
             f"{status.location} is not Parquet, or is incomplete ({error}). "
-            "Write it again as Parquet, or give it the suffix .csv or .tsv if it is text."
+            "Write it again as Parquet, or give it the suffix .csv or .tsv if it is text.",
+            kind=FailureKind.UNREADABLE,
         ) from error
     metadata, schema = readers.footer.metadata, readers.footer.schema_arrow
     is_rewritten = options.get("is_only_part") or _lacks_partition_key(str(status.location), schema)

@@ -8,7 +8,7 @@ from collections.abc import Collection, Mapping
 from contextlib import suppress
 
 from privmm.client.formats.locations import FileStatus, Location
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 UUID = r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 SPARK_PART_PATTERN = re.compile(
@@ -65,7 +65,8 @@ def _check_part_numbers(directory: Location, names: list[str]) -> None:
         if absent_number < max(numbers):
             raise InvalidInputError(
                 f"{directory} lacks {prefix}{absent_number}, but holds {prefix}{max(numbers)}. "
-                f"Add the missing file, or number the files consecutively from {start} if the table is whole."
+                f"Add the missing file, or number the files consecutively from {start} if the table is whole.",
+                kind=FailureKind.UNREADABLE,
             )
 
 
@@ -98,7 +99,8 @@ def _check_checksum_files(directory: Location, sizes: Mapping[str, int]) -> None
         if match and match["write"] in write_ids and path[: match.end("file")] not in stems:
             raise InvalidInputError(
                 f"{directory} lacks the data of {path!r}, whose checksum file it holds. "
-                f"Restore that part, or delete {checksum_path!r} if the table is whole without it."
+                f"Restore that part, or delete {checksum_path!r} if the table is whole without it.",
+                kind=FailureKind.UNREADABLE,
             )
 
 
@@ -119,7 +121,8 @@ def _check_spark_numbers(directory: Location, paths: Collection[str]) -> None:
         if expected_stem not in stems:
             raise InvalidInputError(
                 f"{directory} holds {match.string!r}, but lacks {expected_stem}*, which Spark wrote with it. "
-                "Add the missing file, or rename the files if the table is whole without it."
+                "Add the missing file, or rename the files if the table is whole without it.",
+                kind=FailureKind.UNREADABLE,
             )
 
 

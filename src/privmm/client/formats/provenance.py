@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 from privmm.client.formats.locations import Location
 from privmm.client.formats.options import ReadOptions
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 FORMAT_VERSION = "1"
 FRACTIONAL_BITS_KEY = "privmm.fractional_bits"
@@ -103,7 +103,7 @@ def read_declaration(location: Location, requires_scale: bool = True) -> Declara
             return Declaration(int(notes[FRACTIONAL_BITS_KEY]), _convert_dialect(fields.get("dialect", {})))
     except (ValueError, LookupError, TypeError):
         return None
-    raise InvalidInputError(f"Cannot read {location}. {_INCOMPLETE_DESCRIPTION}")
+    raise InvalidInputError(f"Cannot read {location}. {_INCOMPLETE_DESCRIPTION}", kind=FailureKind.UNREADABLE)
 
 
 def _convert_dialect(dialect: dict[str, Any]) -> ReadOptions:
@@ -123,7 +123,8 @@ def open_text_output(
     """
     if (metadata_location := _get_metadata_location(location)) is None and provenance.fractional_bits:
         raise InvalidInputError(
-            f"The name of {location}{METADATA_SUFFIX} exceeds {MAX_FILE_NAME_BYTES} bytes. Shorten it."
+            f"The name of {location}{METADATA_SUFFIX} exceeds {MAX_FILE_NAME_BYTES} bytes. Shorten it.",
+            kind=FailureKind.BLOCKED_OUTPUT,
         )
     description = "The scores are not scaled."
     if provenance.fractional_bits:
@@ -186,7 +187,8 @@ def _mark_unreadable_metadata(metadata_location: Location, marker: bytes) -> boo
         if metadata_location.is_listed():
             raise InvalidInputError(
                 f"{metadata_location} may declare the scale of an earlier table, and permission to read or "
-                "replace it is denied. Delete it, or choose another output name."
+                "replace it is denied. Delete it, or choose another output name.",
+                kind=FailureKind.BLOCKED_OUTPUT,
             )
     return False
 

@@ -19,7 +19,7 @@ import fsspec.asyn
 
 from privmm.client.formats.locations import FileStatus, Location, create_temporary_name
 from privmm.client.formats.parallel import map_in_threads, replace_default_executor
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 REQUEST_SIZE_BYTES = 8 << 20
 """A sequential read stays four requests ahead. A file of up to two is fetched whole, with no range."""
@@ -145,7 +145,7 @@ class RemoteLocation(Location):
 
     def _check_size(self, received_bytes: int, size_bytes: int) -> None:
         if received_bytes != size_bytes:
-            raise OSError(
+            raise ConnectionError(
                 f"{self} changed while it was read, or its transfer ended early: "
                 f"received {received_bytes} of {size_bytes} bytes"
             )
@@ -210,9 +210,11 @@ class RemoteLocation(Location):
                 if not self.file_system.exists(root):  # s3fs returns False for any failure.
                     self.file_system.info(root)
         except FileNotFoundError as error:
-            raise InvalidInputError(f"Cannot write to {self}: {root} does not exist. Create it.") from error
+            raise InvalidInputError(
+                f"Cannot write to {self}: {root} does not exist. Create it.", kind=FailureKind.BLOCKED_OUTPUT
+            ) from error
         except OSError as error:
-            raise InvalidInputError(f"Cannot write to {error}") from error
+            raise InvalidInputError(f"Cannot write to {error}", kind=FailureKind.BLOCKED_OUTPUT) from error
 
     def create_directory(self) -> None:
         if not self._is_object_store:
@@ -338,7 +340,9 @@ class _InputFile(fsspec.spec.AbstractBufferedFile):  # type: ignore[misc]
     def _fetch_piece(self, piece: range) -> bytes:
         data = self._location.read_bytes(start=piece.start, end=piece.stop)
         if len(data) != len(piece):
-            raise OSError(f"{self._location} changed while it was read, or its server ignores range requests")
+            raise ConnectionError(
+                f"{self._location} changed while it was read, or its server ignores range requests"
+            )
         return data
 
 

@@ -16,12 +16,11 @@ from privmm.chunks.labels import Axis, Refusals
 from privmm.client.formats.missing import FillValue, Substitutes
 from privmm.client.formats.options import ReadOptions
 from privmm.client.formats.values import IntegerBlock, ValueConverter
-from privmm.errors import InvalidInputError, PrivmmError
+from privmm.errors import FailureKind, InvalidInputError, PrivmmError, classify_error
 
 READ_SIZE_BYTES = 32 << 20
 """Target size of the unconverted rows that a reader holds."""
 _URL_QUERY_PATTERN = re.compile(r"(https?://[^\s?]*)\?\S*")  # A query may hold a signature.
-_TRANSIENT_STATUSES = (408, 421, 423, 425, 429)
 BlockReader = Callable[[ValueConverter, int], Generator[IntegerBlock, None, None]]
 PassChecker = Callable[["MatrixSource", Iterator[IntegerBlock]], Iterator[IntegerBlock]]
 """Yields the blocks of a pass unchanged. It may raise after the last, so that the pass does not complete."""
@@ -93,7 +92,10 @@ class MatrixReader:
     def add_version_check(self, read_version: Callable[[], object], expected_version: object) -> None:
         def check_version() -> None:
             if read_version() != expected_version:
-                raise InvalidInputError(f"{self.description} changed while it was read. Wait for its writer.")
+                raise InvalidInputError(
+                    f"{self.description} changed while it was read. Wait for its writer.",
+                    kind=FailureKind.CHANGED_INPUT,
+                )
 
         self.add_final_check(check_version)
 
@@ -236,21 +238,7 @@ def check_unscaled(description: str, fractional_bits: int, options: ReadOptions)
 class ReadError(InvalidInputError):
     """The source or its library raised an exception. Unlike a refusal of its values, it may be transient."""
 
-    @property
-    def is_transient(self) -> bool:
-        """Whether the cause is a failed request that a retry may repair. s3fs wraps botocore's errors."""
-        error = self.__cause__ or self
-        packages = {type(item).__module__.partition(".")[0] for item in (error, error.__cause__)}
-        is_remote = not packages.isdisjoint({"aiohttp", "aiobotocore", "botocore"})
-        is_request = is_remote or isinstance(error, ConnectionError | TimeoutError)
-        return is_request and not is_denied_or_absent(error)
-
-
-def is_denied_or_absent(error: BaseException) -> bool:
-    """The errors of HTTP have a status, and are no OSError."""
-    status = getattr(error, "status", 0)
-    is_refused = 400 <= status < 500 and status not in _TRANSIENT_STATUSES
-    return is_refused or isinstance(error, FileNotFoundError | PermissionError)
+    kind = FailureKind.UNREADABLE
 
 
 @contextmanager
@@ -263,8 +251,10 @@ def translate_read_errors(description: str) -> Iterator[None]:
     except UnicodeError as error:
         raise InvalidInputError(
             f"{description} cannot be decoded ({error}). Save it as UTF-8, "
-            "or set encoding (for example 'cp1252' or 'utf-16')."
+            "or set encoding (for example 'cp1252' or 'utf-16').",
+            kind=FailureKind.UNREADABLE,
         ) from error
     except Exception as error:
         cause = _URL_QUERY_PATTERN.sub(r"\1", str(error))
-        raise ReadError(f"Cannot read {description}: {cause}") from error
+        kind = kind if (kind := classify_error(error)).is_transient else FailureKind.UNREADABLE
+        raise ReadError(f"Cannot read {description}: {cause}", kind=kind) from error

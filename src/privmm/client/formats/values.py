@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.client.formats.parallel import map_in_threads
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 from privmm.metadata.records import Underflow
 
 IntegerBlock = NDArray[np.signedinteger[Any]]
@@ -42,7 +42,8 @@ def get_dtype_bits(dtype: np.dtype[Any]) -> int:
 
 def create_missing_value_error(location: str) -> InvalidInputError:
     return InvalidInputError(
-        f"{location}: missing value. Fill in the value, remove the row, or set fill_missing."
+        f"{location}: missing value. Fill in the value, remove the row, or set fill_missing.",
+        kind=FailureKind.MISSING_VALUE,
     )
 
 
@@ -166,7 +167,8 @@ class ValueConverter:
                     f"{locate(row, column)}: {value} is not a whole number. "
                     "Set fractional_bits (for example 14) for this input, to round it to fixed point."
                     + _AS_FLOAT_ADVICE
-                    * self.advises_as_float
+                    * self.advises_as_float,
+                    kind=FailureKind.NOT_WHOLE,
                 )
             error = max(float(abs(Fraction(scaled - rounded, scale))), sys.float_info.min)
             self.record_rounding_error(error, 0.0 if rounded else error)
@@ -180,7 +182,8 @@ class ValueConverter:
             raise InvalidInputError(
                 f"{locate(row, column)}: {value}{scaling} is outside the range of value_bits="
                 f"{self.value_bits} ({-self._limit} to {self._limit - 1}): "
-                f"{' or '.join(fixes)} by at least {excess_bits} bits."
+                f"{' or '.join(fixes)} by at least {excess_bits} bits.",
+                kind=FailureKind.OUT_OF_RANGE,
             )
         return rounded
 
@@ -244,7 +247,8 @@ class FloatConverter(ValueConverter):
         number = _parse_rational(value, locate, row, column)
         if not -MAX_FLOAT_MAGNITUDE <= number <= MAX_FLOAT_MAGNITUDE:
             raise InvalidInputError(
-                f"{locate(row, column)}: {value} is beyond {MAX_FLOAT_MAGNITUDE:g}. Rescale the data."
+                f"{locate(row, column)}: {value} is beyond {MAX_FLOAT_MAGNITUDE:g}. Rescale the data.",
+                kind=FailureKind.OUT_OF_RANGE,
             )
         if float(number) != number:
             self.record_rounding_error(max(abs(float(number)) * 2.0**-53, sys.float_info.min))
@@ -263,11 +267,17 @@ def _parse_rational(value: object, locate: CellLocator, row: int, column: int) -
     if value is None or value is np.ma.masked:
         raise create_missing_value_error(locate(row, column))
     if not isinstance(value, float | np.floating | Decimal):
-        raise InvalidInputError(f"{locate(row, column)}: {value!r} is not a number. Replace it with one.")
+        raise InvalidInputError(
+            f"{locate(row, column)}: {value!r} is not a number. Replace it with one.",
+            kind=FailureKind.NOT_FINITE,
+        )
     if value.is_nan() if isinstance(value, Decimal) else math.isnan(value):
         raise create_missing_value_error(locate(row, column))
     if math.isinf(value):
-        raise InvalidInputError(f"{locate(row, column)}: {value} is not finite. Replace it with a number.")
+        raise InvalidInputError(
+            f"{locate(row, column)}: {value} is not finite. Replace it with a number.",
+            kind=FailureKind.NOT_FINITE,
+        )
     if isinstance(value, Decimal) and value and value.adjusted() < -_MAX_DECIMAL_EXPONENT:
         return Fraction(1, 10**_MAX_DECIMAL_EXPONENT)
     return Fraction(*value.as_integer_ratio())

@@ -20,8 +20,7 @@ from privmm.client.formats.http_versions import HttpVersion
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.parallel import replace_default_executor
 from privmm.client.formats.remote_locations import get_version
-from privmm.client.formats.source import is_denied_or_absent
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError, is_denied_or_absent
 
 _DATE_RESOLUTION_S = 1.05
 """Last-Modified counts whole seconds, so it shows every later write only once this time has passed."""
@@ -167,7 +166,8 @@ def check_http_node(node: Any) -> None:
     if len({json.dumps(item.attrs.asdict(), sort_keys=True) for item in (node, current)}) > 1:
         raise InvalidInputError(
             f"The attributes of the Zarr node {node.name!r} changed while it was read. Wait for its writer, "
-            "and open it again."
+            "and open it again.",
+            kind=FailureKind.CHANGED_INPUT,
         )
 
 
@@ -190,7 +190,7 @@ class _CheckedFileSystem:
         except FileNotFoundError as error:
             if version is None:
                 raise
-            raise OSError(
+            raise ConnectionError(
                 f"the Zarr array {self._array_name!r} changed while it was read, or its server failed: "
                 "a listed chunk was not found. Wait for its writer, and try again."
             ) from error

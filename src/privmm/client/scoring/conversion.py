@@ -21,7 +21,7 @@ from privmm.chunks.scales import BOUND_DTYPE, Scales
 from privmm.client.formats.source import READ_SIZE_BYTES, regroup_rows
 from privmm.client.scoring.feature_scales import EPSILON, Offsets
 from privmm.client.scoring.recomputation import Inputs, recompute_scores, recompute_spreads
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 from privmm.protocol.api import JobInfo
 from privmm.tolerance import (
     RELATIVE_LIMIT,
@@ -266,7 +266,7 @@ class _InputCursor:
             self._row_count += len(inputs.features)
             if self._row_count == rows.stop:
                 return inputs
-        raise InvalidInputError("the features changed while they were read")
+        raise InvalidInputError("the features changed while they were read", kind=FailureKind.CHANGED_INPUT)
 
     def finish_pass(self) -> None:
         """Only the end of a pass shows that it has read the same version as the upload."""

@@ -22,7 +22,7 @@ from privmm.client.formats.suffixes import TEXT_SUFFIXES, get_suffix
 from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter
 from privmm.client.pairing import read_manifest
 from privmm.client.upload import MAX_BLOCK_BYTES, UploadSource
-from privmm.errors import InvalidInputError, PrivmmError
+from privmm.errors import FailureKind, InvalidInputError, PrivmmError
 
 
 class Factor:
@@ -49,7 +49,7 @@ class Factor:
         """The matched axis, once a read has seen all of it."""
         self.refusals = Refusals()
         """Those of the latest complete pass."""
-        self.read_error: str | None = None
+        self.read_error: InvalidInputError | None = None
         """Once set, every read fails with it."""
         self.is_cancelled = False
         """Ends each pass at its next block. Unlike `read_error`, it does not mark the input invalid."""
@@ -92,7 +92,20 @@ class Factor:
 
     def open_source(self, as_float: bool = False) -> MatrixSource:
         if self.read_error is not None:
-            raise InvalidInputError(self.read_error)
+            raise self.read_error.reword(str(self.read_error))
+        with self._attribute_errors():
+            return self._open_checked(as_float)
+
+    @contextlib.contextmanager
+    def _attribute_errors(self) -> Iterator[None]:
+        """A read of one side may read the other, so the innermost input is at fault."""
+        try:
+            yield
+        except InvalidInputError as error:
+            error.subject = error.subject or (self.side, self.name)
+            raise
+
+    def _open_checked(self, as_float: bool) -> MatrixSource:
         opened = self.open_unchecked(as_float)
         if (refusal := opened.refusals.unproven_rows) and (id_column := self.choose_id_column()) is not None:
             opened.close()
@@ -155,13 +168,14 @@ class Factor:
     def _check_pass(self, source: MatrixSource, blocks: Iterator[NDArray[Any]]) -> Iterator[NDArray[Any]]:
         """The values of integer features are used from one pass only, so they are not hashed."""
         digest, row_count = xxhash.xxh3_128(), 0
-        for block in blocks:
-            if self.is_cancelled:
-                raise PrivmmError(f"the read of the {self.side} was cancelled")
-            row_count += len(block)
-            if self.side == "weights" or source.dtype.kind == "f":
-                digest.update(np.ascontiguousarray(block).data)
-            yield block
+        with self._attribute_errors():
+            for block in blocks:
+                if self.is_cancelled:
+                    raise PrivmmError(f"the read of the {self.side} was cancelled")
+                row_count += len(block)
+                if self.side == "weights" or source.dtype.kind == "f":
+                    digest.update(np.ascontiguousarray(block).data)
+                yield block
         self._compare_reads("row count", row_count)
         self._compare_reads("row IDs", _hash_labels(source.row_ids))
         self._compare_reads(f"{source.dtype} values", digest.digest())
@@ -172,11 +186,12 @@ class Factor:
     def _compare_reads(self, aspect: str, observation: object) -> None:
         if self._first_observations.setdefault(aspect, observation) != observation:
             self.check_unchanged()
-            self.read_error = (
+            self.read_error = InvalidInputError(
                 f"the {self.side} changed while they were read: two reads differ in their {aspect}. "
-                "Wait for their writer, or pass a source that gives the same matrix each time"
+                "Wait for their writer, or pass a source that gives the same matrix each time",
+                kind=FailureKind.CHANGED_INPUT,
             )
-            raise InvalidInputError(self.read_error)
+            raise self.read_error.reword(str(self.read_error))
 
 
 def _hash_labels(labels: list[str] | None) -> bytes:

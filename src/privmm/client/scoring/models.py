@@ -12,7 +12,7 @@ from privmm.client.formats.names import check_unique_names, format_names
 from privmm.client.formats.spools import Spool, SpooledArray
 from privmm.client.matching import INTERCEPT_PATTERN, get_row_order
 from privmm.client.scoring.options import ScoringOptions
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 from privmm.protocol.api import check_inner_dimension
 from privmm.tolerance import Indexes
 
@@ -29,7 +29,9 @@ def remove_intercept(rows: Axis, intercept: str | None) -> Axis:
 def check_missing_features(columns: Axis, rows: Axis, scoring: ScoringOptions) -> None:
     """Refuse a pair for which missing_features would hide a fault. `rows` lack the intercept."""
     if not is_matched_by_name(columns, rows) and rows.labels != ():
-        raise InvalidInputError("missing_features needs features and weights that share a name")
+        raise InvalidInputError(
+            "missing_features needs features and weights that share a name", kind=FailureKind.DIFFERENT_NAMES
+        )
     names, row_ids = columns.labels or (), rows.labels or ()
     absent_ids = set(row_ids).difference(names)
     if unread_names := sorted(absent_ids.intersection(columns.unread_names)):

@@ -44,7 +44,7 @@ from privmm.client.scoring.sources import (
     compute_scale_id,
 )
 from privmm.client.upload import UploadSource
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 from privmm.tolerance import Floats, Indexes
 
 _MAX_CACHED_WEIGHT_BYTES = 256 << 20
@@ -182,7 +182,7 @@ class Preparer:
                 except InvalidInputError as error:
                     self._results[key] = error.with_traceback(None)
             if isinstance(result := self._results[key], InvalidInputError):
-                raise InvalidInputError(str(result))
+                raise result.reword(str(result))
             return result  # type: ignore[no-any-return]
 
     def _is_scaled(self, factor: Factor) -> bool:
@@ -191,7 +191,7 @@ class Preparer:
     def _read_layout(self, features: Factor) -> Layout:
         columns = features.read_axis(self._connection)
         if columns.undeclared:
-            raise InvalidInputError(columns.undeclared)
+            raise InvalidInputError(columns.undeclared, kind=FailureKind.AMBIGUOUS_LABELS)
         if self._scoring.intercept in (columns.labels or ()):
             raise InvalidInputError(f"the features have a column {self._scoring.intercept!r}: omit intercept")
         is_unproven = columns.unproven is not None

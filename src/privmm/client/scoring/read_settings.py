@@ -42,7 +42,8 @@ class UsedColumns:
         try:
             rows = weights.read_source_axis()
         except InvalidInputError as error:
-            weights.read_error = str(error)  # If a later read succeeded, its features would be 0.
+            # If a later read succeeded, its features would be 0.
+            weights.read_error = error.reword(str(error))
             return
         self._has_bare_model = rows.labels is None and not (rows.undeclared or rows.unproven)
         self._names.update(rows.labels or ())

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from privmm.client.formats.values import Exactness
 from privmm.client.scoring.feature_scales import EPSILON
 from privmm.client.scoring.models import AlignedWeights
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 from privmm.tolerance import RELATIVE_LIMIT, Floats, Indexes, bound_spreads
 
 _MIN_MAGNITUDE = 2.0**-500
@@ -86,7 +86,7 @@ def _recompute_band(
         values[row, column], errors[row, column] = _sum_terms(inputs, pairs)
     values, errors = values[is_needed], errors[is_needed]
     if (np.abs(values - scores[is_selected]) > errors + bounds[is_selected]).any():
-        raise InvalidInputError("the inputs changed while they were read")
+        raise InvalidInputError("the inputs changed while they were read", kind=FailureKind.CHANGED_INPUT)
     scores[is_selected], bounds[is_selected] = values, errors
 
 

@@ -12,7 +12,7 @@ from privmm.client.formats.spools import Spool, SpooledArray
 from privmm.client.formats.values import Exactness
 from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.sources import FixedFeatures
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 from privmm.tolerance import Floats, Indexes
 
 _MAX_CACHED_COHORT_BYTES = 256 << 20
@@ -53,7 +53,9 @@ class CohortCache:
                     parts.append(block[rows[(start <= rows) & (rows < start + len(block))] - start])
                     start, exactness = start + len(block), exactness_so_far
                 if start != row_count:
-                    raise InvalidInputError("the features changed while they were read")
+                    raise InvalidInputError(
+                        "the features changed while they were read", kind=FailureKind.CHANGED_INPUT
+                    )
                 self._samples = dict(list(self._samples.items())[1 - _CACHED_SAMPLE_COUNT :])
                 self._samples[key] = (
                     Spool(features.memory_budget).store_array(np.concatenate(parts)),

@@ -17,7 +17,7 @@ from privmm.client.formats.spools import Spool
 from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.scaling import IntegerRange, compute_error_bounds, round_rows
 from privmm.client.upload import UploadSource
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 from privmm.metadata.records import Scaling, Underflow
 from privmm.tolerance import Floats, Indexes
 
@@ -184,7 +184,9 @@ class ScaledWeights(FixedWeights):
         divisors = np.ones(row_count) if factors is None else factors
         for values in bands:
             if values[divisors == 0].any():
-                raise InvalidInputError("the weights changed while they were read")
+                raise InvalidInputError(
+                    "the weights changed while they were read", kind=FailureKind.CHANGED_INPUT
+                )
             errors = values.T / np.where(divisors > 0, divisors, 1.0)
             integers = np.empty_like(errors, limits.dtype)
             self._exponents += round_rows(errors, limits, integers).tobytes()

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 
 from privmm.chunks.labels import Axis, decode_feature_axis, decode_weight_axis, is_matched_by_name
 from privmm.chunks.transfer import ChunkTransfer
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 from privmm.metadata.records import MatrixRecord
 
 
@@ -50,6 +50,7 @@ async def check_labels(
             raise InvalidInputError(
                 f"the column names of {a.name!r} and the row IDs of {b.name!r} differ or repeat: "
                 "submit with the Python client, which aligns them by name, "
-                "or set match_by_position if they share no label and have the same order"
+                "or set match_by_position if they share no label and have the same order",
+                kind=FailureKind.DIFFERENT_NAMES,
             )
         accepted.add(key)

@@ -25,7 +25,7 @@ from privmm.coordinator.api.rounding import (
 )
 from privmm.coordinator.api.routing import Call, RouteTable, project_record
 from privmm.coordinator.api.submission_outcome import adopt_job, record_outcome
-from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.errors import ClusterUnavailableError, FailureKind, InvalidInputError
 from privmm.metadata.attempts import Attempt, create_request_id
 from privmm.metadata.records import JobRecord, MatrixNameRecord, MatrixRecord, RequestRecord, Scaling
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
@@ -83,7 +83,8 @@ def get_magnitude_bits(a: MatrixRecord, b: MatrixRecord) -> int:
             )
         raise InvalidInputError(
             f"the product may overflow int64: the bound on its entries is {bound}, above 2**63 - 1 = "
-            f"{INT64_MAX}. Drop {excess_bits} bit{'s' * (excess_bits > 1)}: {advice}"
+            f"{INT64_MAX}. Drop {excess_bits} bit{'s' * (excess_bits > 1)}: {advice}",
+            kind=FailureKind.OVERFLOW,
         )
     return magnitude_bits
 

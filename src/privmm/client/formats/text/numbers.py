@@ -22,7 +22,7 @@ from privmm.client.formats.values import (
     ValueConverter,
     create_missing_value_error,
 )
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 MISSING_PATTERN = re.compile(r"|-|\.|\?|[+-]?nan|#?n/?a|<na>|null|none|#[a-z/0]+[!?]", re.IGNORECASE)
 # Deliberately loose: a formatted amount must be refused as a value, not taken for a label.
@@ -246,7 +246,8 @@ def _create_cell_error(location: str, text: str) -> InvalidInputError:
     if text.strip() == "-" and "- " in text:
         return InvalidInputError(
             f"{location}: {text!r} is 0 in an accounting format, or a missing value. Save the column in a "
-            "plain number format, or set fill_missing to 0 for it if the dash is 0."
+            "plain number format, or set fill_missing to 0 for it if the dash is 0.",
+            kind=FailureKind.MISSING_VALUE,
         )
     if MISSING_PATTERN.fullmatch(text := text.strip()):
         return create_missing_value_error(location)
@@ -254,4 +255,4 @@ def _create_cell_error(location: str, text: str) -> InvalidInputError:
         fix = "Set decimal, thousands or delimiter to match the file, or save it without digit grouping."
     else:
         fix = f"Correct it, or set delimiter, header, skip_rows, id_column or ignore_columns. {UNUSED_ADVICE}"
-    return InvalidInputError(f"{location}: {text[:80]!r} is not a number. {fix}")
+    return InvalidInputError(f"{location}: {text[:80]!r} is not a number. {fix}", kind=FailureKind.NOT_FINITE)

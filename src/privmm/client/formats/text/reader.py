@@ -36,7 +36,7 @@ from privmm.client.formats.text.numbers import (
 from privmm.client.formats.text.quoting import MAX_LINE_LENGTH, convert_escapes, create_parser
 from privmm.client.formats.text.truncation import check_bgzf_end, check_last_line
 from privmm.client.formats.values import IntegerBlock, ValueConverter
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 _SEGMENT_LENGTH = 1 << 20
 _TOTAL_ROW_IDS = ("total", "totals", "total:", "grand total", "sum")
@@ -226,7 +226,9 @@ class _SegmentParser:
         names, id_name = self._layout.names, self._layout.reader.row_id_name
         if "" in row_ids:
             location = locate(row_ids.index(""))
-            raise InvalidInputError(f"{location}: missing row ID. Fill it in or remove the row.")
+            raise InvalidInputError(
+                f"{location}: missing row ID. Fill it in or remove the row.", kind=FailureKind.MISSING_ROW_ID
+            )
         check_text_ids(row_ids, id_name, self._options, locate)
         if names and id_name in row_ids:
             row = row_ids.index(id_name)
@@ -289,7 +291,8 @@ class _SegmentParser:
                         location = self._locate_cell([line_number], [], 0, layout.reader.value_indexes[0])
                         raise InvalidInputError(
                             f"{location}: missing value, in a row of empty cells. Set skip_empty_rows=True "
-                            "if such rows are not data, or else skip_empty_rows=False and fill_missing."
+                            "if such rows are not data, or else skip_empty_rows=False and fill_missing.",
+                            kind=FailureKind.MISSING_VALUE,
                         )
                     record = record or [""]
                 if len(record) != field_count:
@@ -330,5 +333,7 @@ class _SegmentParser:
                 raise InvalidInputError(f"{self._description}, {problem}")
         elif not record[-1].strip() or not set(range(len(record), field_count)) <= set(layout.empty_columns):
             location = self._locate_cell([line_number], [], 0, len(record))
-            raise InvalidInputError(f"{location}: missing cell, because {problem}")
+            raise InvalidInputError(
+                f"{location}: missing cell, because {problem}", kind=FailureKind.MISSING_VALUE
+            )
         return record[:field_count] + [""] * (field_count - len(record))

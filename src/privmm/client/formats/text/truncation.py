@@ -7,7 +7,7 @@ from typing import BinaryIO
 
 from privmm.client.formats.locations import FileStatus
 from privmm.client.formats.part_names import SPARK_PART_PATTERN
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 
 _MIN_COMPARED_ROW_COUNT = 100
 """A writer that omits final zeros gives this many cells the same decimals with a chance of 0.9**100."""
@@ -24,7 +24,8 @@ def check_bgzf_end(status: FileStatus, file: BinaryIO) -> None:
         file.seek(status.size_bytes - len(_EMPTY_MEMBER_TRAILER))
         if file.read() != _EMPTY_MEMBER_TRAILER:
             raise InvalidInputError(
-                f"{status.location} is truncated: it lacks the end-of-file block of BGZF. Compress it again."
+                f"{status.location} is truncated: it lacks the end-of-file block of BGZF. Compress it again.",
+                kind=FailureKind.UNREADABLE,
             )
     file.seek(0)
 
@@ -51,7 +52,8 @@ def check_last_line(description: str, text: str, sample_lines: Sequence[str], de
         return
     raise InvalidInputError(
         f"{description} seems to be truncated: it has no final line break, {evidence}. "
-        "Copy it again, or add the line break if it is whole."
+        "Copy it again, or add the line break if it is whole.",
+        kind=FailureKind.UNREADABLE,
     )
 
 

@@ -17,7 +17,6 @@ from privmm.coordinator.api.monitoring.products import LABEL_SEPARATOR, names_fi
 from privmm.coordinator.api.operations import get_audit_events
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.reports import REPORT_PATH, WORKLOAD_PATH, NodeReport, create_local_report
-from privmm.metadata.audit_records import DataAuditRecord
 from privmm.metadata.batch_records import BatchRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import AuditRecord, DataAuditRecord, JobRecord

@@ -40,7 +40,7 @@ class _Stage:
         self._progressed_at = self._idle_s = 0.0
 
     def add_sample(self, now: float, total_macs: float, remaining_macs: float) -> None:
-        """Between two bursts of progress the rate stays as it is, until the gap is long enough for a stall."""
+        """Between two bursts of progress the rate is kept, until the gap is long enough for a stall."""
         has_progress = bool(self._series) and total_macs > self._series[0].total
         for series in self._series:
             series.add_sample(now, total_macs)
