@@ -65,7 +65,8 @@ def _check_part_numbers(directory: Location, names: list[str]) -> None:
         if absent_number < max(numbers):
             raise InvalidInputError(
                 f"{directory} lacks {prefix}{absent_number}, but holds {prefix}{max(numbers)}. "
-                f"Add the missing file, or number the files consecutively from {start} if the table is whole.",
+                f"Add the missing file, or number the files consecutively from {start} "
+                "if the table is whole.",
                 kind=FailureKind.UNREADABLE,
             )
 
