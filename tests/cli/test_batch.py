@@ -144,9 +144,9 @@ def test_submissions_carry_the_remaining_use_counts(run_batch, client, monkeypat
     assert submissions == [("w0", 2, 3), ("w1", 2, 3), ("w1", 2, 2), ("w0", 2, 2), ("w0", 2, 1), ("w1", 2, 1)]
 
 
-@pytest.mark.parametrize("error_type", [OSError, ClusterUnavailableError])
+@pytest.mark.parametrize(("error_type", "exit_code"), [(OSError, 1), (ClusterUnavailableError, 75)])
 def test_failed_download_ends_a_batch_that_waits_for_its_window(
-    run_cli, run_batch, client, monkeypatch, error_type
+    run_cli, run_batch, client, monkeypatch, error_type, exit_code
 ):
     def fail_download(*arguments, **options):
         raise error_type("planted failure")
@@ -154,7 +154,7 @@ def test_failed_download_ends_a_batch_that_waits_for_its_window(
     monkeypatch.setattr(plan, "GROUP_BYTES", 1)
     with monkeypatch.context() as patch:
         patch.setattr(Job, "save", fail_download)
-        assert "planted failure" in run_cli(*BATCH, "--window", 1, exit_code=1).stderr
+        assert "planted failure" in run_cli(*BATCH, "--window", 1, exit_code=exit_code).stderr
     assert len(client.list_jobs()) == 2
     assert run_batch("--result-space", 1, "--window", 1) == (6, 0, 0)
     check_outputs()
@@ -213,7 +213,7 @@ def test_failed_jobs_are_summarized_and_retried(run_batch, cluster, client):
     for worker in cluster.workers:
         worker.pause()
     try:
-        assert run_batch("--deadline-s", 0.5, "--wait-for-workers", exit_code=1) == (0, 0, 6)
+        assert run_batch("--deadline-s", 0.5, "--wait-for-workers", exit_code=75) == (0, 0, 6)
     finally:
         for worker in cluster.workers:
             worker.resume()
@@ -280,7 +280,7 @@ def test_input_that_changes_during_its_upload_is_refused(run_batch, client, monk
             np.save("features/f0.npy", create_factors(9)[0])
 
     monkeypatch.setattr(UploadSource, "iterate_blocks", read_and_change)
-    assert run_batch(exit_code=1) == (4, 0, 2)
+    assert run_batch(exit_code=75) == (4, 0, 2)
 
 
 def test_rounding_error_is_reported_again_by_a_rerun(run_cli, client):

@@ -108,7 +108,7 @@ def test_suspended_run_stops_after_a_takeover(client, cluster, s3, bucket_url, s
     summary = client.run_batch("features", "weights", url)
     process.send_signal(signal.SIGCONT)
     assert "another privmm process took over" in process.communicate(timeout=TIMEOUT_S)[1]
-    assert (summary.computed_count, summary.failures, process.returncode) == (2, {}, 1)
+    assert (summary.computed_count, summary.failures, process.returncode) == (2, {}, 75)
     assert client.get_batch_status(summary.batch_id).state == "succeeded"
     assert np.load(io.BytesIO(s3.cat(f"{url}/a__n.npy"))).tolist() == [[7]]
 

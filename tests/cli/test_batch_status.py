@@ -27,7 +27,7 @@ def test_products_that_miss_their_deadline_have_one_cause(cluster, client, run_c
     for worker in cluster.workers:
         worker.pause()
     try:
-        result = run_cli(*ARGUMENTS, "--deadline-s=0.5", "--wait-for-workers", exit_code=1)
+        result = run_cli(*ARGUMENTS, "--deadline-s=0.5", "--wait-for-workers", exit_code=75)
     finally:
         for worker in cluster.workers:
             worker.resume()

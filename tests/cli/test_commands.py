@@ -130,16 +130,17 @@ def test_exclusion_shrinks_the_fleet_and_its_reason_cannot_control_the_terminal(
         run_cli("worker", "exclude", name, "--reason", "[bold]\x1b]0;title\x07")
     for listing in (run_cli("worker", "list"), run_cli("cluster", "audit")):
         assert r"[bold]\x1b]0;title\x07" in listing.stdout
-    result = run_cli("multiply", "a.npy", "b.npy", "-o", "c.npy", "--retry-timeout-s", 1, exit_code=1)
+    result = run_cli("multiply", "a.npy", "b.npy", "-o", "c.npy", "--retry-timeout-s", 1, exit_code=75)
     assert "needs 3: start more workers" in result.stderr
     status = run_cli("cluster", "status", exit_code=1).stdout
     assert status.startswith("No job can run\n  2 workers") and "excluded: worker-0, worker-1" in status
     assert not json.loads(run_cli("cluster", "status", "--json", exit_code=1).stdout)["can_run_jobs"]
     options = ["--wait-for-workers", "--deadline-s", 0.5]
-    assert "failed" in run_cli("multiply", "a.npy", "b.npy", "-o", "c.npy", *options, exit_code=1).stderr
+    assert "failed" in run_cli("multiply", "a.npy", "b.npy", "-o", "c.npy", *options, exit_code=75).stderr
     for name in ("worker-0", "worker-1"):
         run_cli("worker", "reinstate", name)
     wait_until(lambda: set(get_worker_states(client).values()) == {"active"})
+    wait_until(lambda: client.get_cluster_status().can_run_jobs)
     assert "4 active" in run_cli("cluster", "status").stdout
 
 
@@ -148,7 +149,7 @@ def test_flag_overrides_variable_which_overrides_the_profile(run_cli, cluster, m
     monkeypatch.setenv("PRIVMM_PROFILE", str(cluster.profile_path))
     # The cluster has reserved this port for etcd, which one coordinator does not start.
     monkeypatch.setenv("PRIVMM_ADDRESS", f"{endpoint.host}:{endpoint.etcd_client_port}")
-    assert "unavailable" in run_cli("cluster", "status", "--retry-timeout-s", 0.3, exit_code=1).stderr
+    assert "unavailable" in run_cli("cluster", "status", "--retry-timeout-s", 0.3, exit_code=75).stderr
     run_cli("cluster", "status", "--address", f"{endpoint.host}:{endpoint.port}")
 
 

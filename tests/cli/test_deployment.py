@@ -44,7 +44,7 @@ def test_local_cluster_runs_between_up_and_down(run_cli, tmp_path):
     np.testing.assert_array_equal(np.load("c.npy"), expected)
     assert not any(map(is_alive, processes[1:]))
     assert not processes[0].as_dict(["cmdline"])["cmdline"]  # Empty once the kernel has released its memory.
-    assert "is not running" in run_cli("job", "list", exit_code=1).stderr
+    assert "is not running" in run_cli("job", "list", exit_code=75).stderr
     assert "No cluster is running" in run_cli("cluster", "down").stdout
 
 

@@ -8,6 +8,7 @@ import time
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.plan import BatchPlan
 from privmm.client.batch.write_lease import ConcurrentRunError, TakeoverError
+from privmm.errors import FailureKind
 from privmm.protocol.batch_api import RunConflict
 
 _POLL_PERIOD_S = 0.5
@@ -50,5 +51,6 @@ class RunArbiter:
 
     def create_refusal(self) -> ConcurrentRunError:
         return ConcurrentRunError(
-            f"another privmm process runs this part in {self._directory}: stop it, or choose another part"
+            f"another privmm process runs this part in {self._directory}: stop it, or choose another part",
+            kind=FailureKind.CONCURRENT_RUN,
         )

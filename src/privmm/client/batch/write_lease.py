@@ -29,8 +29,6 @@ class TakeoverError(PrivmmError):
 class ConcurrentRunError(InvalidInputError):
     """Another process may write the same outputs, so this run does not start."""
 
-    kind = FailureKind.CONCURRENT_RUN
-
 
 class _Claim(msgspec.Struct, frozen=True):
     file_names: frozenset[str]

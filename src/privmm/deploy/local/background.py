@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from privmm.deploy.local.settings import LocalOptions
-from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.errors import ClusterUnavailableError, FailureKind, PrivmmError
 from privmm.private_files import is_locked
 
 _PID_FILE_NAME = "cluster.pid"
@@ -69,7 +69,8 @@ def start_background_cluster(directory: Path, options: LocalOptions) -> None:
         raise
     if not output.endswith(_READY_LINE):
         raise ClusterUnavailableError(
-            output.strip() or f"the cluster ended before it was ready, with status {process.wait()}"
+            output.strip() or f"the cluster ended before it was ready, with status {process.wait()}",
+            kind=FailureKind.OTHER,
         )
 
 
@@ -91,7 +92,8 @@ def stop_background_cluster(directory: Path) -> bool:
         if time.monotonic() > deadline:
             raise ClusterUnavailableError(
                 f"a process that `privmm cluster up` did not start uses {directory}, such as a LocalCluster: "
-                "end that process"
+                "end that process",
+                kind=FailureKind.OTHER,
             )
         time.sleep(_POLL_INTERVAL_S)
     with (directory / _PID_FILE_NAME).open() as pid_file:

@@ -24,7 +24,7 @@ from privmm.deploy.local.renewal import keep_certificates_valid
 from privmm.deploy.local.settings import LocalOptions, open_local_deployment, reserve_endpoint
 from privmm.deploy.local.supervisor import Supervisor, read_log_tail
 from privmm.deploy.ports import LOOPBACK_HOST, PortReserver
-from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.errors import ClusterUnavailableError, FailureKind, InvalidInputError
 from privmm.paths import parse_local_path
 from privmm.private_files import create_private_directory, lock_directory
 from privmm.testing.profile import WorkerProfile
@@ -263,7 +263,8 @@ class LocalCluster:
             if node.should_serve and node.name in exit_codes and node.get_exit_code() is not None:
                 raise ClusterUnavailableError(
                     f"{node.name} exited with code {exit_codes[node.name]}. "
-                    f"Its log ends with:\n{read_log_tail(node.log_path)}"
+                    f"Its log ends with:\n{read_log_tail(node.log_path)}",
+                    kind=FailureKind.OTHER,
                 )
         if time.monotonic() > deadline:
             raise ClusterUnavailableError(
