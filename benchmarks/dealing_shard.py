@@ -82,6 +82,7 @@ class Shard:
 
     def __init__(self):
         self.active, self.directory, self.totals = {}, PeerDirectory(), Counters()
+        self.accounts = {}
         segments = SegmentStore(self, self, MEMORY_BYTES)
         arguments = MEMORY_BYTES, self.totals, lambda _: None, print
         self.state = Distributor(self, self.directory, self, segments, *arguments).state

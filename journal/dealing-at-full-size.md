@@ -21,7 +21,7 @@ The same GEMM took from 2.0 to 3.9 s within minutes, depending on its sibling hy
 Uploads are 0.22 GB a job, at 6 to 8 CPU-seconds a GB on the shards and 3 to 4 on the client, with no function over an eighth.
 The simulator counts 0.14 GB a job of chunks between coordinators, and 0.23 of projections. A holder cuts out the rectangle that a segment needs, so no byte of a chunk crosses twice for one pass.
 
-The first cohort needs all 40 Bs, 536 GB with its A. That is about 330 s of the trusted cores, against 260 s of the workers'. The workers limit every later cohort.
+The first cohort needs all 40 Bs, 536 GB with its A. I estimated 330 s of the trusted cores for it, against 260 s of the workers'. The workers limit every later cohort.
 
 ## What each change gains by itself
 
@@ -36,6 +36,15 @@ The first cohort needs all 40 Bs, 536 GB with its A. That is about 330 s of the 
 
 On 300 cold and saturated local workers, 14 dealings had no fallback, and recipients asked about 1% more dealers than they needed. So I left the hedge's delay alone.
 
+## After the night
+
+On the night's machines dealing cost 10 CPU-seconds a GB in the shards and 4 in the tunnel, so the first cohort took about 850 s, with the workers idle for 65% of it. My 330 s was wrong: it took this machine's
+6.2 and 3.1, and shards that are never idle. The MACs were 30% of a shard's samples, and the dealers' inputs 10%.
+
+I had rejected fewer spares, because recipients then pull 12% more subshares and I took the workers for the limit. Now a shard counts the excluded workers that are still connected as part of the malicious tenth,
+and keeps two spares for each remaining one, but at least a tenth of the fleet. With the night's 30 exclusions m is 213, not 186, which by calculation saves 12.7% of the dealers' bytes, and about 7% of the trusted time of dealing.
+Dealers may still lie beyond that count. Once a dealing fails for over a tenth of the fleet, the shard uses all spares again until it restarts. No real machine has run this.
+
 ## What failed, and wrong guesses
 
 - **I expected the cache to halve the MACs' time.** A first probe showed that, because the load fell while it ran. Alternated, A gains nothing and B about 30%. Blocks of 4,096 to 16,384 residues are no better.
@@ -47,9 +56,11 @@ On 300 cold and saturated local workers, 14 dealings had no fallback, and recipi
 
 ## Not built
 
-- **Fewer spares once a tenth is excluded.** 27 in place of 54 save 13% of the dealers' bytes, or 3.6 trusted CPU-seconds a job. But each recipient pulls 12% more subshares and tolerates half as many stalled dealers, and the workers limit most of the night.
 - **Redundancy in place of MACs.** T more subshares prove a tile if at most T dealers collude, at no cost to the shard. But T + 1 could then get honest workers excluded, which no number can today.
-- **Check vectors that are revealed after the pulls** would save about 6 s a job, and 50 s of the first cohort. Recipients would hold their tiles until half of the others have pulled, in several rounds.
+- **Check vectors that are revealed after the pulls** would save most of the MACs' time. Recipients would hold their tiles until half of the others have pulled, in several rounds.
+- **Dealers that commit first** would save the same. Each sends the shard a Merkle root of its subshares, and the seal then reveals common check vectors. It needs one round, but a dealer evaluates twice, and
+  both ends hash every subshare: about 30 worker CPU-seconds a job, by calculation. I would build this one next, with a review of its proof.
+- **A linear hash in the kernel, before the GMAC,** would save a fifth of the MACs' time by a count of cycles, for a construction of our own.
 - **Two tiles a write.** A dealer's tile of 133 KB fills three packets of 60,000 bytes to 73%. Pairs would save about 0.9 CPU-seconds a GB on the test machines, and little at an ordinary MTU.
 - **Larger dealings** halve the pulls of A, about 20 s of the night, and delay the first block by about 12 s.
 

@@ -153,6 +153,7 @@ class Mesh:
     def __init__(self, worker_count=12, partition=PARTITION, values=None):
         self.clock, self.directory, self.totals = Clock(0), PeerDirectory(), Counters()
         self.workers, self.sessions, self.events, self._runners = [], {}, [], {}
+        self.excluded_count = 0
         for index in range(worker_count):
             self.add_worker(index + 1)
         self.sharing = Sharing("set", partition, 0, os.urandom(32))
@@ -245,6 +246,9 @@ class Mesh:
 
     def end_transfer(self, transfer):
         del self._runners[transfer]
+
+    def count_excluded_workers(self):
+        return self.excluded_count
 
     def has_source_waiters(self, transfer):
         return False

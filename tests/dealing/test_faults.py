@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from privmm.coordinator.shard.send_window import SendWindow
+from privmm.planning.paths import count_slices
 from privmm.protocol import dealing_messages as messages
 from privmm.protocol.commands import CancelSegment
 from privmm.scheduling.events import DealingTimedOut, PeerTrafficCounted
@@ -90,6 +91,33 @@ def test_wrong_dealers_are_located_reported_and_then_ignored(change):
     assert not list_direct_workers(mesh) and all(count_pulls(liar) <= len(mesh.workers) for liar in liars)
     names = {name for worker in mesh.workers for report in worker.reports for name in report.worker_names}
     assert names == {liar.key for liar in liars}
+
+
+@pytest.mark.parametrize(("excluded_count", "slice_count"), [(0, 30), (1, 31), (2, 32), (4, 30)])
+def test_the_rest_of_a_malicious_tenth_is_located_with_fewer_spares(excluded_count, slice_count):
+    mesh = Mesh(40 - excluded_count)
+    mesh.excluded_count = excluded_count
+    for liar in mesh.workers[: 4 - excluded_count]:
+        liar.change_subshare = flip_bit
+    mesh.order_share(slice_count=count_slices(len(mesh.workers), MASK_COUNT, len(mesh.workers)))
+    assert mesh.run_until_sealed().slicing.slice_count == slice_count
+    mesh.run_until_idle()
+    mesh.check_tiles()
+    assert not list_direct_workers(mesh)
+
+
+def test_all_spares_return_if_more_lie_than_the_exclusions_allow():
+    mesh = Mesh(36)
+    mesh.excluded_count = 4
+    for liar in mesh.workers[:4]:
+        liar.change_subshare = flip_bit
+    for is_direct in (True, False):
+        for worker in mesh.workers:
+            worker.direct_tiles.clear()
+        mesh.order_share(slice_count=26)
+        mesh.run_until_idle()
+        mesh.check_tiles()
+        assert bool(list_direct_workers(mesh)) == is_direct
 
 
 def test_too_many_wrong_dealers_cause_the_direct_path_at_once():

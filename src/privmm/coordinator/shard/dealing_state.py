@@ -50,6 +50,8 @@ class DealingState:
         self.dealings: dict[bytes, Dealing] = {}
         self.stalled_dealers: set[Recipient] = set()
         """They have left a dealing with a full write buffer, and have not been writable since."""
+        self._needs_all_spares = False
+        """Whether a dealing has failed for more recipients than may be malicious."""
 
     # Filling.
 
@@ -117,6 +119,7 @@ class DealingState:
             return None
         if not (holders := [s for s in transfer.awaited_tiles if gate.admits_session(s, wall_time)]):
             return None
+        slice_count = max(slice_count, self._count_slices_after_exclusions(transfer, len(dealers_by_point)))
         positions, slicing = _choose_tiles(transfer, transfer.find_next_tile(holders), slice_count)
         dealers = {session: self._get_index(session) for session in dealers_by_point.values()}
         dealing = transfer.dealing = Dealing(
@@ -130,6 +133,17 @@ class DealingState:
             self._directory.send_update(dealer)
             dealer.send_message(message)
         return dealing
+
+    def _count_slices_after_exclusions(self, transfer: Transfer, dealer_count: int) -> int:
+        """Connected excluded workers are part of the malicious tenth, and need no spare dealers.
+
+        A tenth of the fleet stays spare, for dealers that stall or vanish. Return 0 if no spare is saved.
+        """
+        if self._needs_all_spares or not (excluded_count := self._actions.count_excluded_workers()):
+            return 0
+        liar_count = math.ceil(MALICIOUS_FRACTION * (len(self._sessions) + excluded_count)) - excluded_count
+        spare_count = max(2 * liar_count, self._count_malicious_workers())
+        return dealer_count - transfer.geometry.code.get_mask_count(transfer.share.side) - spare_count
 
     def _seal_dealing(self, transfer: Transfer, dealing: Dealing) -> None:
         transfer.dealing, wall_time = None, self._actions.get_wall_time()
@@ -157,6 +171,8 @@ class DealingState:
             return False
         if isinstance(report, messages.DealingFailed):
             self._fall_back(dealing.transfer, [session], dealing.mask)
+            dealing.failed_count += 1
+            self._needs_all_spares |= dealing.failed_count > self._count_malicious_workers()
             dealing.timeout_count += self._actions.get_time() > dealing.sealed_at + _STALL_TIMEOUT_S
         else:
             self._report_traffic(dealing, dealing.slicing.threshold * dealing.subshare_size_bytes)

@@ -120,7 +120,7 @@ class Distributor(ShardRole):
         send_event: Callable[[Message], None],
         report_failure: Callable[[Run, Exception], None],
     ) -> None:
-        self._operands, self._segments = operands, segments
+        self._sessions, self._operands, self._segments = sessions, operands, segments
         self._send_event, self._report_failure = send_event, report_failure
         self.state = DistributorState(self, sessions.active, directory, memory_bytes, totals, random.Random())
         self._runners: dict[Transfer, _StepRunner] = {}
@@ -153,6 +153,10 @@ class Distributor(ShardRole):
 
     def end_transfer(self, transfer: Transfer) -> None:
         self._runners.pop(transfer).queue.put_nowait(None)
+
+    def count_excluded_workers(self) -> int:
+        table = self._sessions
+        return sum(bool(item.sessions) and table.is_excluded(name) for name, item in table.accounts.items())
 
     def has_source_waiters(self, transfer: Transfer) -> bool:
         return self._segments.get_source_budget(self._runners[transfer].segment).has_waiters

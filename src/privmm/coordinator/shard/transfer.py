@@ -110,8 +110,9 @@ class Dealing:
     """By tile, and in the order of `mac_keys`."""
     waiting_recipients: dict[Recipient, None] = field(default_factory=dict)
     """Those that pull from the dealers, once it is sealed."""
+    failed_count: int = 0
     timeout_count: int = 0
-    """The recipients that have reported a failure after a long wait."""
+    """The recipients that have reported a failure, and those that did so after a long wait."""
     quorum: int = 0
     """The writable dealers that a tile waits for. Once it is sealed, the reports that the others wait for."""
     deadline: float = math.inf
@@ -233,6 +234,9 @@ class DistributorActions(Protocol):
 
     def end_transfer(self, transfer: Transfer) -> None:
         """Free all that its steps have acquired."""
+
+    def count_excluded_workers(self) -> int:
+        """Of those that are still connected."""
 
     def has_source_waiters(self, transfer: Transfer) -> bool:
         """Whether another OpenSource waits for the memory of this transfer's plaintext."""

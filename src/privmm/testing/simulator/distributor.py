@@ -167,6 +167,9 @@ class SimulatedDistributor(SimulatedRole):
         self._source_sizes.pop(transfer, None)
         self._open_sources()
 
+    def count_excluded_workers(self) -> int:
+        return len(self._cluster.excluded_keys)
+
     def has_source_waiters(self, transfer: Transfer) -> bool:
         return bool(self._source_queue)
 
