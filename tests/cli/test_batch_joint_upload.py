@@ -8,7 +8,8 @@ import numpy as np
 import pytest
 
 from privmm.client import upload
-from privmm.client.batch import joint_upload, shared_matrices
+from privmm.client.batch import joint_upload
+from privmm.client.batch.joint_upload import JointMatrices
 from privmm.client.upload import ChunkSender
 from tests.waiting import wait_until
 
@@ -20,35 +21,38 @@ WEIGHTS = {f"w{index}": GENERATOR.integers(-99, 99, (10, 2), np.int16) for index
 @pytest.fixture
 def sent_chunks(monkeypatch):
     """Counts the cohort's chunks of each part. It has 7 row blocks of 2 chunks."""
-    monkeypatch.setattr(shared_matrices, "MIN_JOINT_UPLOAD_BYTES", 1)
+    monkeypatch.setattr(joint_upload, "MIN_JOINT_UPLOAD_BYTES", 1)
     monkeypatch.setattr(
         upload, "choose_chunk_shape", lambda rows, columns, *_: (10, 5) if columns == 10 else (rows, columns)
     )
     counts, send_chunk = Counter(), ChunkSender.send_chunk
-    upload_matrix, add_slice = joint_upload.JointUpload.upload_matrix, joint_upload.JointUpload._add_slice
+    upload_matrix, add_slice = (
+        JointMatrices._upload_shared,
+        JointMatrices._add_slice,
+    )
     answered = {index: threading.Event() for index in range(3)}
-    send_slices = joint_upload.JointUpload._send_slices
+    send_slices = JointMatrices._send_slices
 
     def count_chunk(sender, values, *arguments):
         counts[sender._connection] += values.shape == (10, 5)
         send_chunk(sender, values, *arguments)
 
-    def upload_once_all_run(joint, name):
-        wait_until(lambda: len(joint.list_running_parts()) == 3)
-        return upload_matrix(joint, name)
+    def upload_once_all_run(joint, *arguments):
+        wait_until(lambda: len(joint._list_running_parts()) == 3)
+        return upload_matrix(joint, *arguments)
 
     def record_answer(joint, *arguments):
-        answered[joint.part[0]].set()
+        answered[joint._plan.part_index].set()
         return send_slices(joint, *arguments)
 
-    def add_answered_slice(joint, opened, index):
+    def add_answered_slice(joint, slot, opened, index):
         assert answered[index].wait(60)
-        return add_slice(joint, opened, index)
+        return add_slice(joint, slot, opened, index)
 
     monkeypatch.setattr(ChunkSender, "send_chunk", count_chunk)
-    monkeypatch.setattr(joint_upload.JointUpload, "upload_matrix", upload_once_all_run)
-    monkeypatch.setattr(joint_upload.JointUpload, "_send_slices", record_answer)
-    monkeypatch.setattr(joint_upload.JointUpload, "_add_slice", add_answered_slice)
+    monkeypatch.setattr(JointMatrices, "_upload_shared", upload_once_all_run)
+    monkeypatch.setattr(JointMatrices, "_send_slices", record_answer)
+    monkeypatch.setattr(JointMatrices, "_add_slice", add_answered_slice)
     return counts
 
 
@@ -71,14 +75,14 @@ def test_each_part_sends_one_slice(client, sent_chunks):
 
 
 def test_slices_of_parts_that_fail_are_sent_by_the_inviting_part(client, sent_chunks, monkeypatch):
-    write_message = joint_upload.JointUpload._write_message
+    write_message = JointMatrices._write_message
 
     def fail_before_receipts(joint, name, message):
         if isinstance(message, list):
             raise ZeroDivisionError
         write_message(joint, name, message)
 
-    monkeypatch.setattr(joint_upload.JointUpload, "_write_message", fail_before_receipts)
+    monkeypatch.setattr(JointMatrices, "_write_message", fail_before_receipts)
     futures = start_parts(client, "failures")
     assert [future.result().computed_count for future in futures if not future.exception()] == [1]
     assert max(sent_chunks.values()) == 14

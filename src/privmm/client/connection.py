@@ -15,7 +15,7 @@ from privmm.client.transport import ResultT, Transport
 from privmm.client.watcher import JobWatcher
 from privmm.config import ClientConfig
 from privmm.errors import PrivmmError
-from privmm.runtime import log_loop_exception
+from privmm.runtime import cancel_tasks, log_loop_exception
 
 CLEANUP_TIMEOUT_S = 3.0
 _CLOSED_MESSAGE = "the client is closed: create a new Client"
@@ -125,10 +125,7 @@ class Connection:
 
     async def _shut_down(self) -> None:
         self.watcher.close(PrivmmError(_CLOSED_MESSAGE))
-        tasks = asyncio.all_tasks() - {asyncio.current_task()}
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
         # A graceful TLS shutdown would wait for a paused coordinator.
         with suppress(TimeoutError):
             await asyncio.wait_for(self.transport.close(), 1.0)

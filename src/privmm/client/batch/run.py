@@ -10,7 +10,7 @@ from contextlib import AbstractContextManager
 from privmm.client.batch.budget import choose_result_limit, get_free_bytes, get_result_size
 from privmm.client.batch.context import BatchContext
 from privmm.client.batch.delivery import Delivery
-from privmm.client.batch.joint_upload import POLL_PERIOD_S
+from privmm.client.batch.joint_upload import JointMatrices
 from privmm.client.batch.ledger import Ledger, open_ledger
 from privmm.client.batch.local_costs import measure_blas_speed
 from privmm.client.batch.manifests import read_manifests
@@ -20,7 +20,7 @@ from privmm.client.batch.packs import pack_products
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.reporting import PartReporter
 from privmm.client.batch.runner import BatchRunner
-from privmm.client.batch.shared_matrices import SharedMatrices, delete_shared_matrices
+from privmm.client.batch.shared_matrices import POLL_PERIOD_S, delete_shared_matrices
 from privmm.client.batch.spool import TextFormatter, recover_spooled_products
 from privmm.client.batch.summary import BatchSummary, CpuMeter
 from privmm.client.batch.write_lease import ConcurrentRunError, TakeoverError
@@ -149,7 +149,7 @@ class _Run:
             limit = plan.options.result_space
             limit = default_limit // plan.part_count if limit is None else limit
             matrices = (
-                SharedMatrices(context, reporter, default_limit // 2)
+                JointMatrices(context, reporter, default_limit // 2)
                 if plan.part_count > 1
                 else BatchMatrices(context)
             )

@@ -12,21 +12,22 @@ from collections.abc import Collection, Iterator
 
 from privmm.chunks.manifests import Matrix
 from privmm.client.batch.context import BatchContext
-from privmm.client.batch.inputs import FileInput, Input, compute_key
-from privmm.client.batch.joint_upload import POLL_PERIOD_S, JointUpload
+from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.matrices import BatchMatrices, Slot, create_name, get_stored_size
 from privmm.client.batch.reporting import PartReporter
 from privmm.client.core import CoreClient
-from privmm.client.formats.suffixes import get_suffix
 from privmm.errors import InvalidInputError
 from privmm.protocol.batch_api import BatchStatus, PartStatus
 
-MIN_JOINT_UPLOAD_BYTES = 1 << 30
 TAKEOVER_DELAY_S = 2.0
 """How long the part that is assigned an upload has to claim it, once another part needs the matrix."""
-_MAX_POLL_PERIOD_S = 1.0
+POLL_PERIOD_S, _MAX_POLL_PERIOD_S = 0.25, 1.0
 _END_INDEX = 2**62
 _NAME_PATTERN = re.compile(r"batch-(?P<batch_id>[^-]+)-.*-[0-9a-f]{24}-(?P<group_index>[0-9]+)")
+
+
+def _compute_slot_key(slot: Slot, *fields: object) -> str:
+    return compute_key(slot.item.name, slot.variant, slot.item.key, *fields)
 
 
 def _wait_for_next_poll(started_at: float) -> None:
@@ -73,46 +74,33 @@ class SharedMatrices(BatchMatrices):
     def _obtain_matrix(self, slot: Slot) -> Matrix:
         if (item := slot.item) not in self._plan.uploader_indexes:
             return super()._obtain_matrix(slot)
-        key = compute_key(item.name, slot.variant, item.key)
-        name, joint_upload = self._create_shared_name(item, key), self._create_joint_upload(slot, key)
+        key, name = _compute_slot_key(slot), self._create_shared_name(slot)
         started_at = time.monotonic()
         while (matrix := self._client.find_matrix(name)) is None:
             if not self._is_left_to_other_part(item, key, time.monotonic() < started_at + TAKEOVER_DELAY_S):
                 try:
                     with self._claim_upload(key) as is_granted:
                         if is_granted and not self._client.find_matrix(name):
-                            if joint_upload:
-                                return joint_upload.upload_matrix(name)
-                            return self._upload_input(slot, name, overwrite=False)
+                            return self._upload_shared(slot, name)
                 except InvalidInputError:
                     if self._client.find_matrix(name) is None:
                         raise
-            elif joint_upload:
-                joint_upload.send_invited_slice()
+            else:
+                self._assist_upload(slot)
             _wait_for_next_poll(started_at)
         item.verify_key()  # Otherwise the key may be that of other content.
         return matrix
 
-    def _create_shared_name(self, item: Input, key: str) -> str:
+    def _create_shared_name(self, slot: Slot, *fields: object) -> str:
+        """With `fields`, return that of another matrix, which is deleted with the slot's."""
+        item, key = slot.item, _compute_slot_key(slot, *fields)
         return create_name(f"batch-{self._ledger.batch_id}-", item.name, f"{key}-{self._group_indexes[item]}")
 
-    def _create_joint_upload(self, slot: Slot, key: str) -> JointUpload | None:
-        """Every part reads all rows, which pays only while they are idle, and if a read decodes nothing."""
-        item = slot.item
-        is_raw = not isinstance(item, FileInput) or get_suffix(item.source) == ".npy"
-        is_large = (item.size_bytes or 0) >= MIN_JOINT_UPLOAD_BYTES
-        if self._group_indexes[item] or not (is_raw and is_large) or self._preparer.is_active:
-            return None
-        return JointUpload(
-            client=self._client,
-            item=item,
-            part=self._plan.options.part,
-            open_source=lambda: self._open_slot(slot),
-            create_name=lambda *fields: self._create_shared_name(item, compute_key(key, *fields)),
-            claim_upload=self._claim_upload,
-            list_running_parts=self._list_running_parts,
-            uploaded_sizes=self.uploaded_sizes,
-        )
+    def _upload_shared(self, slot: Slot, name: str) -> Matrix:
+        return self._upload_input(slot, name, overwrite=False)
+
+    def _assist_upload(self, slot: Slot) -> None:
+        """Called periodically while another part uploads the matrix."""
 
     def _list_running_parts(self) -> list[PartStatus]:
         parts = self._client.get_batch_status(self._ledger.batch_id).parts
