@@ -16,7 +16,7 @@ from privmm.client.scoring.options import ScoringOptions
 from privmm.errors import InvalidInputError
 
 _TRANSIT_BYTES = 640 << 20
-"""The interpreter, and the blocks of two uploads. They count toward the inputs' half of client_memory."""
+"""The interpreter, and the blocks of two uploads. They count toward the inputs' third of client_memory."""
 
 
 class UsedColumns:
@@ -93,7 +93,7 @@ def apply_read_settings(
     client_memory: int | None = None,
 ) -> None:
     """Call it before any read. With missing_weights, a column that no model lists is then read as 0."""
-    budget = MemoryBudget(client_memory // 2 - _TRANSIT_BYTES) if client_memory else None
+    budget = MemoryBudget(client_memory // 3 - _TRANSIT_BYTES) if client_memory else None
     for factor in (*features, *weights):
         factor.has_as_float, factor.memory_budget = scoring.as_float, budget
     # The copies prevent reference cycles, which would keep the inputs in memory after the call.
