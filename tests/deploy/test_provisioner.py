@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -10,10 +11,16 @@ import numpy as np
 import pytest
 
 import privmm
+from privmm.client.transport import Transport, _RetryableError
+from privmm.coordinator.telemetry import WorkerReport
 from privmm.deploy.credentials.tokens import decode_token
 from privmm.deploy.enrollment import join_cluster
 from privmm.deploy.provisioner import create_token, revoke_key
+from privmm.metadata.access_records import RenewalRecord
+from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.protocol.identity import load_identity
+from privmm.protocol.provisioning_api import CONTROLLER_PATH, ControllerReport, FleetView
+from tests.api.harness import Harness
 from tests.cluster.support import start_cluster
 from tests.deploy.helpers import enroll_node, get_worker_states, send_request
 from tests.deploy.test_join import create_tokens
@@ -177,3 +184,38 @@ def test_expired_token_frees_its_quota(cluster, run_cli):
         create_token(client, "brief", 0.01)
         time.sleep(0.02)
         assert create_token(client, "later", 600).identity.name == "later"
+
+
+def test_controller_renews_a_usable_worker_whose_certificate_nears_its_expiry(tmp_path):
+    with Harness(tmp_path / "harness", 1) as harness:
+        client, now = harness.connect(), time.time()
+        for name, remaining_s in (("old", 3600), ("new", 23 * 3600), ("offline", 3600)):
+            create_token(client, name, 600, "controller")
+            record = harness.get_records(ProvisionedWorkerRecord)[name]
+            record = record.update(has_joined=True, certified_until=now + remaining_s)
+            harness.run(harness.catalog.transact({}, {(ProvisionedWorkerRecord, name): record}))
+        harness.nodes[0].telemetry.workers = {name: WorkerReport(name, 1, 1, 1) for name in ("old", "new")}
+        client._connection.request(
+            "POST", CONTROLLER_PATH, FleetView, ControllerReport("controller", 3, True)
+        )
+        assert harness.get_records(RenewalRecord).keys() == {"old"}
+        assert harness.get_records(ProvisionedWorkerRecord)["old"].certified_until > now + 23 * 3600
+
+
+def test_requests_whose_reply_is_lost_succeed_on_another_coordinator(tmp_path, monkeypatch):
+    send, attempt_counts = Transport._send, Counter()
+
+    async def lose_first_reply(transport, method, url, *arguments):
+        content = await send(transport, method, url, *arguments)
+        attempt_counts[url.path] += 1
+        if attempt_counts[url.path] == 1:
+            raise _RetryableError("the reply was lost")
+        return content
+
+    monkeypatch.setattr(Transport, "_send", lose_first_reply)
+    with Harness(tmp_path / "harness", 3) as harness:
+        client = harness.connect()
+        client._connection.request("POST", CONTROLLER_PATH, FleetView, ControllerReport("a", 3, True))
+        serial = create_token(client, "spot", 600, "a").identity.serial
+        assert revoke_key(client, "spot", "a") == serial
+        assert [event.action for event in client.list_audit_events()] == ["create_token", "revoke"]

@@ -47,6 +47,9 @@ class ProvisionedWorkerRecord(Record, frozen=True, kw_only=True):
         expires_at = self.certified_until if self.has_joined else self.token_expires_at
         return now < expires_at and catalog.get(RevocationRecord, self.serial) is None
 
+    def is_certified(self, catalog: Catalog) -> bool:
+        return self.has_joined and self.has_live_key(catalog, time.time())
+
 
 class ControllerRecord(Record, frozen=True, kw_only=True):
     """The one fleet controller that may act with a credential. Named by that client."""

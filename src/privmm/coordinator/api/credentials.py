@@ -8,22 +8,19 @@ import msgspec
 
 from privmm.coordinator.api.monitoring.cluster_status import read_cluster_status
 from privmm.coordinator.api.routing import Call, RouteTable
-from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.revocations import store_revocations
+from privmm.coordinator.control.access.worker_keys import RENEWAL_BATCH_SIZE, add_renewals
 from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
-from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
+from privmm.metadata.access_records import JoinRecord, RevokedIdentityRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import RevocationRecord
-from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
-from privmm.metadata.transactions import ConflictError, Transaction
+from privmm.metadata.transactions import ConflictError
 from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
 from privmm.protocol.operations_api import RenewalRequest, Revocation, RevocationRequest
 from privmm.protocol.revocation_checks import find_revocation_conflict
-
-_RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS // 2 - 2
 
 routes = RouteTable()
 
@@ -91,27 +88,14 @@ async def revoke_certificate(call: Call, serial: str) -> None:
 async def renew_workers(call: Call, body: RenewalRequest) -> None:
     """Let workers fetch a certificate that lasts until lifetime_s from now."""
     expires_at, names = float(int(time.time() + body.lifetime_s)), list(dict.fromkeys(body.names))
-    is_provisioner = call.request[IDENTITY_KEY].client_role == "provisioner"
-    if is_provisioner and body.lifetime_s > WORKER_LIFETIME_S:
-        raise InvalidInputError("a provisioner renews a worker for at most 1 day at a time")
-
-    def build(batch: list[str], transaction: Transaction) -> None:
-        for name in batch:
-            record = transaction.get(ProvisionedWorkerRecord, name)
-            if record and not (record.has_joined and record.has_live_key(call.api.catalog, time.time())):
-                record = None
-            if is_provisioner and (record is None or record.provisioner != call.actor):
+    if call.request[IDENTITY_KEY].client_role == "provisioner":
+        if body.lifetime_s > WORKER_LIFETIME_S:
+            raise InvalidInputError("a provisioner renews a worker for at most 1 day at a time")
+        for name in names:
+            record = call.api.catalog.get(ProvisionedWorkerRecord, name)
+            if not (record and record.provisioner == call.actor and record.is_certified(call.api.catalog)):
                 raise ConflictError(f"{name!r} has no valid certificate from a token of {call.actor}")
-            if record and record.certified_until < expires_at:
-                transaction.put(name, record.update(certified_until=expires_at))
-            old = transaction.get(RenewalRecord, name) or RenewalRecord(expires_at=0)
-            if old.expires_at < expires_at:
-                transaction.put(
-                    name, RenewalRecord(expires_at=expires_at, certified_until=old.certified_until)
-                )
-        if transaction.writes:
-            detail = f"for {body.lifetime_s:g} s: {', '.join(batch)}"
-            append_audit_record(transaction, "renew", f"{len(batch)} workers", call.actor, detail)
-
-    starts = range(0, len(names), _RENEWAL_BATCH_SIZE)
-    await call.commit_in_steps(partial(build, names[start : start + _RENEWAL_BATCH_SIZE]) for start in starts)
+    await call.commit_in_steps(
+        partial(add_renewals, names[start : start + RENEWAL_BATCH_SIZE], expires_at, call.actor)
+        for start in range(0, len(names), RENEWAL_BATCH_SIZE)
+    )

@@ -6,25 +6,30 @@ a count over the mirror is exact.
 
 import hashlib
 import time
+from functools import partial
 
-from privmm.coordinator.api.credentials import renew_workers
 from privmm.coordinator.api.enrollment import WorkerSigner
 from privmm.coordinator.api.monitoring.cluster_status import describe_workers, read_cluster_status
 from privmm.coordinator.api.operations import RECONNECTION_PERIOD_S
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.history import commit_access_change
-from privmm.coordinator.control.access.worker_keys import choose_point, list_counted_names, revoke_keys
+from privmm.coordinator.control.access.worker_keys import (
+    RENEWAL_BATCH_SIZE,
+    add_renewals,
+    choose_point,
+    list_counted_names,
+    revoke_keys,
+)
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import LOST_ACCESS_MESSAGE, has_lost_access_changes
 from privmm.metadata.fleet_records import ControllerRecord, ProvisionedWorkerRecord
 from privmm.metadata.records import CoordinatorRecord, ExclusionRecord
-from privmm.metadata.transactions import ConflictError, Transaction
+from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.certificates import PEM
 from privmm.protocol.enrollment_api import WORKER_LIFETIME_S
 from privmm.protocol.identity import TOKEN_TITLE, create_subject
-from privmm.protocol.operations_api import RenewalRequest
 from privmm.protocol.provisioning_api import (
     CONTROLLER_PATH,
     KEY_REVOCATIONS_PATH,
@@ -116,21 +121,24 @@ async def revoke_worker_key(call: Call, body: KeyRevocationRequest) -> str:
 
 
 async def _renew_lease(call: Call, body: ControllerReport) -> None:
-    record = ControllerRecord(
-        controller_id=body.controller_id,
-        max_worker_count=body.max_worker_count,
-        expires_at=time.time() + _CONTROLLER_LEASE_S,
-    )
+    def is_fresh(record: ControllerRecord | None) -> bool:
+        min_expires_at = time.time() + 2 / 3 * _CONTROLLER_LEASE_S
+        return bool(
+            record and record.controller_id == body.controller_id and record.expires_at > min_expires_at
+        )
 
     def build(transaction: Transaction) -> None:
         if not body.is_first:
             _check_controller(call, transaction, body.controller_id)
-        if transaction.get(ControllerRecord, call.actor) != record:
+        if not is_fresh(transaction.get(ControllerRecord, call.actor)):  # So a retry writes nothing.
+            record = ControllerRecord(
+                controller_id=body.controller_id,
+                max_worker_count=body.max_worker_count,
+                expires_at=time.time() + _CONTROLLER_LEASE_S,
+            )
             transaction.put(call.actor, record)
 
-    stored = call.api.catalog.get(ControllerRecord, call.actor)
-    is_own = stored is not None and stored.controller_id == body.controller_id
-    if not (stored and is_own) or record.expires_at - stored.expires_at > _CONTROLLER_LEASE_S / 3:
+    if not is_fresh(call.api.catalog.get(ControllerRecord, call.actor)):
         await call.commit(build)
 
 
@@ -165,10 +173,13 @@ async def report_controller(call: Call, body: ControllerReport) -> FleetView:
         bottleneck=status.workload.bottleneck,
         worker_busy_fraction=status.workload.worker_busy_fraction,
     )
-    if names := [
-        name
-        for name in usable_names & live_names & managed.keys()
-        if 0 < managed[name].certified_until < now + WORKER_LIFETIME_S / 2
-    ]:
-        await renew_workers(call, RenewalRequest(names))
+    due_at = now + WORKER_LIFETIME_S / 2
+    names = [
+        name for name in usable_names & live_names & managed.keys() if managed[name].certified_until < due_at
+    ]
+    if names:  # The next reports renew the rest.
+        expires_at = float(int(now + WORKER_LIFETIME_S))
+        await run_transaction(
+            catalog, partial(add_renewals, names[:RENEWAL_BATCH_SIZE], expires_at, call.actor)
+        )
     return view

@@ -2,16 +2,21 @@
 
 import time
 from collections import Counter
+from collections.abc import Sequence
 
+from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.revocations import add_revocations
 from privmm.field.primes import MAX_POINT
-from privmm.metadata.access_records import JoinRecord
+from privmm.metadata.access_records import JoinRecord, RenewalRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import ExclusionRecord, RevocationRecord, WorkerRecord
+from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import Transaction
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S
 from privmm.protocol.operations_api import Revocation
+
+RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS // 2 - 2
 
 
 def choose_point(catalog: Catalog, name: str) -> int:
@@ -63,3 +68,17 @@ def revoke_keys(transaction: Transaction, name: str, actor: str, kept_serial: st
         if serial not in ("", kept_serial) and not catalog.get(RevocationRecord, serial)
     ]
     add_revocations(revocations, actor, transaction)
+
+
+def add_renewals(names: Sequence[str], expires_at: float, actor: str, transaction: Transaction) -> None:
+    """Let up to RENEWAL_BATCH_SIZE workers fetch a certificate that lasts until `expires_at`."""
+    for name in names:
+        record = transaction.get(ProvisionedWorkerRecord, name)
+        if record and record.is_certified(transaction.catalog) and record.certified_until < expires_at:
+            transaction.put(name, record.update(certified_until=expires_at))
+        old = transaction.get(RenewalRecord, name) or RenewalRecord(expires_at=0)
+        if old.expires_at < expires_at:
+            transaction.put(name, RenewalRecord(expires_at=expires_at, certified_until=old.certified_until))
+    if transaction.writes:
+        detail = f"for {expires_at - time.time():.0f} s: {', '.join(names)}"
+        append_audit_record(transaction, "renew", f"{len(names)} workers", actor, detail)
