@@ -30,6 +30,10 @@ The API allocates from 4,050 downward, and the registry upward. `worker enroll` 
 | Every name ever | Each exclusion, and each launch that never joined, would shrink the fleet for good. |
 | Chosen: unused tokens, and joined names until their certificates expire | An excluded and revoked name, or one that an operator has revoked, makes room. |
 
+An independent audit found three faults at the documented setting, in which the limit equals the fleet. A reinstatement put the count over the limit, and every
+name was then refused for a day. After two failed launches the controller tried each spare name, which the limit refused. And a renewal that raced with a
+revocation ended the controller. It also refuted my claim that a limit of T prevents T + 1 identities: each excluded worker makes room for another.
+
 ## A replaced machine and T
 
 My first guess was that a name which keeps its point costs nothing: it gets the same share again. That holds for the same machine.

@@ -19,6 +19,8 @@ class World:
         self.machines = {}
         """By name, when the machine's worker joins."""
         self.keys, self.joined_names, self.excluded_names, self.foreign_names = {}, set(), set(), set()
+        self.certified_names = set()
+        """The provisioner's limit is `max_worker_count`, and no certificate expires."""
         self.launches, self.terminations, self.commands = Counter(), Counter(), []
         self.demand = {"job_count": 0, "bottleneck": None, "worker_busy_fraction": None}
         self.is_settled = self.can_list = True
@@ -73,7 +75,11 @@ class World:
             ManagedWorker(name, has_key, name in self.joined_names, name in usable_names)
             for name, has_key in self.keys.items()
         ]
+        self.certified_names |= self.joined_names
+        counted_names = self.certified_names - self.excluded_names | set(filter(self.keys.get, self.keys))
         return FleetView(
+            counted_names=counted_names,
+            max_new_name_count=self.settings.max_worker_count - len(counted_names),
             workers=workers,
             excluded_names=self.excluded_names,
             foreign_names=set(),

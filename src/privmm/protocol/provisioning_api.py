@@ -63,6 +63,9 @@ class FleetView(Reply, frozen=True, kw_only=True):
     excluded_names: set[str]
     foreign_names: set[str]
     """Those with a live key that someone else has created."""
+    counted_names: set[str]
+    max_new_name_count: int
+    """How many names other than `counted_names` the credential's limit admits."""
     is_settled: bool
     """False in a failover, in which running workers seem offline."""
     job_count: int

@@ -68,7 +68,10 @@ async def create_token(call: Call, body: TokenRequest) -> TokenReply:
             raise ClusterUnavailableError(LOST_ACCESS_MESSAGE)
         call.compare_admission(transaction)
         _check_controller(call, transaction, body.controller_id)
-        if len(list_counted_names(catalog, caller.name) | {body.name}) > caller.max_worker_count:
+        names, records = list_counted_names(catalog, caller.name), catalog.get_all(ProvisionedWorkerRecord)
+        if body.name in names:  # A reinstatement can put the count over the limit. Live keys stay within it.
+            names = {name for name in names if records[name].has_live_key(catalog, now)}
+        if len(names | {body.name}) > caller.max_worker_count:
             raise ConflictError(
                 f"{caller.name} has reached its limit of {caller.max_worker_count} workers (--max-workers): "
                 "reuse one of its names, or have an operator run `privmm credential revoke worker NAME`"
@@ -157,6 +160,10 @@ async def report_controller(call: Call, body: ControllerReport) -> FleetView:
     live_names = {name for name, item in records.items() if item.has_live_key(catalog, now)}
     live_names.update(worker.name for worker in workers if worker.state == "active")
     plans = (job.record.plan for job in call.api.workload.running_jobs.values())
+    counted_names, limit = (
+        list_counted_names(catalog, call.actor),
+        call.request[IDENTITY_KEY].max_worker_count,
+    )
     view = FleetView(
         workers=[
             ManagedWorker(name, item.has_live_key(catalog, now), item.has_joined, name in usable_names)
@@ -164,6 +171,8 @@ async def report_controller(call: Call, body: ControllerReport) -> FleetView:
         ],
         excluded_names=set(catalog.get_all(ExclusionRecord)),
         foreign_names=live_names - managed.keys(),
+        counted_names=counted_names,
+        max_new_name_count=int(min(limit - len(counted_names), body.max_worker_count)),
         is_settled=any(node.is_leader for node in status.coordinators)
         and started_at > call.api.context.membership.epoch_observed_at + RECONNECTION_PERIOD_S,
         job_count=status.job_counts["queued"] + status.job_counts["running"],

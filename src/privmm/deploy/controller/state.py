@@ -195,7 +195,10 @@ class FleetState:
         """Use the first free names, which each night then shares, or a spare after two failures."""
         unavailable_names = occupied_names | self._listed_names | view.excluded_names | view.foreign_names
         free_names = (name for name in self._iterate_names(view) if name not in unavailable_names)
-        names = sorted(free_names, key=lambda name: self._machines[name].failure_count // 2)[:count]
+        names = sorted(free_names, key=lambda name: self._machines[name].failure_count // 2)
+        new_names = [name for name in names if name not in view.counted_names]
+        refused_names = set(new_names[max(0, view.max_new_name_count) :])
+        names = [name for name in names if name not in refused_names][:count]
         launches = [Launch(name) for name in names if self._machines[name].retry_at <= now]
         for name in (launch.name for launch in launches):
             machine = self._machines[name]

@@ -1,5 +1,6 @@
 """A worker's name has one point and one live key, whether its tokens come from the API or the registry."""
 
+import math
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -80,5 +81,5 @@ def add_renewals(names: Sequence[str], expires_at: float, actor: str, transactio
         if old.expires_at < expires_at:
             transaction.put(name, RenewalRecord(expires_at=expires_at, certified_until=old.certified_until))
     if transaction.writes:
-        detail = f"for {expires_at - time.time():.0f} s: {', '.join(names)}"
+        detail = f"for {math.ceil(expires_at - time.time())} s: {', '.join(names)}"
         append_audit_record(transaction, "renew", f"{len(names)} workers", actor, detail)
