@@ -81,13 +81,14 @@ def build_encoding_stages(side, width, calls_per_tile):
 def build_piece_stages(stripe_height):
     a, b = create_source("a", stripe_height, 32), create_source("b", COLUMN_COUNT, 32)
     verifier, pieces = build_verifier(project_source(*a), project_source(*b)), list(compute_pieces(a, b))
-    out = np.ones(stripe_height * COLUMN_COUNT * ITEM_SIZE, np.uint8)
+    out = np.ones((stripe_height, COLUMN_COUNT, ITEM_SIZE), np.uint8)
 
     def check_pieces():
         assert all(map(verifier.check_packed_piece, POINTS, pieces))
 
     def decode_product():
-        assert decoding.decode_checked_stripe(verifier, POINTS, pieces, ITEM_SIZE, [out])
+        decoding.decode_stripe(verifier.a_sharing, verifier.b_sharing, POINTS, pieces, [out])
+        assert verifier.check_product([out])
 
     sides = [project_source(*create_source(side, 54, INNER_COUNT)) for side in "ab"]
     stripe_count = ROW_COUNT / stripe_height

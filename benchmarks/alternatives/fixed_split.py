@@ -13,7 +13,7 @@ import numpy as np
 
 from benchmarks.alternatives.master import Shares, get_tile_size
 from benchmarks.hostile_fleet.scenarios import build_profile
-from privmm.coding.decoding import decode_packed_stripe
+from privmm.coding.decoding import decode_stripe
 from privmm.coding.masks import draw_keys
 from privmm.coding.parameters import Code, Partition, divide_up
 from privmm.coding.sharing import Sharing, Source
@@ -114,7 +114,7 @@ async def run_night(master, case, swings, parameters, a_list, b_list):
             [pack_residues(task.result()) for task in first],
             np.empty((a.width, b.width), np.int64),
         )
-        decode_packed_stripe(a, b, [tasks[task] for task in first], pieces, product)
+        decode_stripe(a, b, [tasks[task] for task in first], pieces, [product[:, :, None].view(np.uint8)])
         return product
 
     jobs = list_jobs(case)

@@ -76,7 +76,7 @@ def measure_stripe(code, a, b, product):
         with measure_cpu(durations_s[count], "check pieces"):
             assert all(verifier.check_packed_piece(POINT, piece) for _ in range(code.recovery_threshold))
         with measure_cpu(durations_s[count], "check product"):
-            assert verifier.check_product(product)
+            assert verifier.check_product([product[:, :, None].view(np.uint8)])
         sizes_bytes[count] = [sum(array.nbytes for array in projection) for projection in projections]
     return durations_s, sizes_bytes
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from privmm.coding.decoding import decode_packed_stripe
+from privmm.coding.decoding import decode_stripe
 from privmm.coding.parameters import Layout, Partition
 from privmm.coding.sharing import Sharing, Source
 from privmm.coding.verification import (
@@ -20,6 +20,11 @@ from privmm.field.primes import MAX_POINT
 
 def multiply_exactly(a, b):
     return np.asarray(a).astype(object) @ np.asarray(b).astype(object)
+
+
+def view_items(product):
+    """Return an int64 matrix in the form that `decode_stripe` writes."""
+    return [product[:, :, None].view(np.uint8)]
 
 
 def pack_piece(piece):
@@ -108,7 +113,7 @@ class Stripe:
     def decode(self, points, pieces):
         a, b = self.a.sharing, self.b.sharing
         product = np.empty((a.width, b.width), np.int64)
-        decode_packed_stripe(a, b, points, [pack_piece(piece) for piece in pieces], product)
+        decode_stripe(a, b, points, [pack_piece(piece) for piece in pieces], view_items(product))
         return product
 
 
@@ -122,7 +127,7 @@ def compute_blocks(rng, layout, left, right, block_indexes, out):
             pieces, verifier = stripe.compute_pieces(points), stripe.build_verifier()
             assert all(check_pieces(verifier, points, pieces))
             product = stripe.decode(points, pieces)
-            assert verifier.check_product(product)
+            assert verifier.check_product(view_items(product))
             total = total + product
         rows, columns = layout.get_block_region(block_index)
         out[slice(*rows), slice(*columns)] = total.T if layout.a.transposed else total

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from privmm.coding.decoding import WrongResult, decode_packed_stripe, finish_interpolation
+from privmm.coding.decoding import WrongResult, decode_stripe, finish_interpolation
 from privmm.coding.pads import add_pad, split_residues
 from privmm.coding.parameters import Code
 from privmm.field.packed_rows import RowCombiner, get_random_row_size, resample_rows
@@ -11,7 +11,7 @@ from privmm.field.packing import pack_residues, unpack_residues
 from privmm.field.primes import PRIMES, get_packed_size
 from privmm.protocol.collecting_messages import Interpolate, OpenCollection
 from privmm.worker.peers.collector import PartStore
-from tests.coding.pipeline import Stripe, create_layout, draw_points, multiply_exactly, pack_piece
+from tests.coding.pipeline import Stripe, create_layout, draw_points, multiply_exactly, pack_piece, view_items
 
 
 def pack_part(values, prime_index):
@@ -131,7 +131,7 @@ class Collection:
 def test_collected_product_is_exact(code, height, width, direct_count, range_length):
     collection, product = Collection(code, height, width, direct_count), np.empty((height, width), np.int64)
     blocks, verifier = list(collection.finish(collection.compute_results(range_length))), collection.verifier
-    decode_packed_stripe(verifier.a_sharing, verifier.b_sharing, None, blocks, product)
+    decode_stripe(verifier.a_sharing, verifier.b_sharing, None, blocks, view_items(product))
     assert np.array_equal(product, collection.expected)
 
 

@@ -1,11 +1,11 @@
 import numpy as np
 import pytest
 
-from privmm.coding.decoding import decode_checked_stripe, decode_packed_stripe
+from privmm.coding.decoding import decode_stripe
 from privmm.coding.parameters import Code
 from privmm.field.integers import narrow_integers
 from privmm.field.packing import pack_residues
-from tests.coding.pipeline import Stripe, create_layout, draw_points
+from tests.coding.pipeline import Stripe, create_layout, draw_points, view_items
 from tests.field.oracle import copy_before_guard_page
 
 CODE = Code(3, 2, 2, 2, 2, 4)
@@ -25,6 +25,12 @@ def create_stripe(shape, code=CODE):
     return stripe, left.astype(np.int64) @ right, points, stripe.compute_pieces(points)
 
 
+def decode_checked_stripe(verifier, points, pieces, item_size, payloads):
+    outs = [payload.reshape(-1, verifier.b_sharing.width, item_size) for payload in payloads]
+    decode_stripe(verifier.a_sharing, verifier.b_sharing, points, pieces, outs)
+    return verifier.check_product(outs)
+
+
 def allocate_payloads(product, item_size):
     parts = [part for part in np.array_split(product, 4) if part.size]
     return [copy_before_guard_page(np.zeros(part.size * item_size, np.uint8)) for part in parts]
@@ -36,9 +42,9 @@ def test_packed_pieces_pass_and_decode(shape):
     verifier, packed_pieces = stripe.build_verifier(), [pack_piece(piece) for piece in pieces]
     assert all(map(verifier.check_packed_piece, points, packed_pieces))
     out = copy_before_guard_page(np.zeros_like(product))
-    decode_packed_stripe(stripe.a.sharing, stripe.b.sharing, points, packed_pieces, out)
+    decode_stripe(stripe.a.sharing, stripe.b.sharing, points, packed_pieces, view_items(out))
     np.testing.assert_array_equal(out, product)
-    assert verifier.check_product(out)
+    assert verifier.check_product(view_items(out))
     for item_size in range(5, 9):
         outs = allocate_payloads(product, item_size)
         assert decode_checked_stripe(verifier, points, packed_pieces, item_size, outs)

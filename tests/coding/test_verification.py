@@ -5,7 +5,7 @@ from privmm.coding.parameters import Code
 from privmm.coding.verification import FULL_REPETITION_COUNT
 from privmm.field.primes import MAX_POINT, PRIMES
 from tests.coding.forgery import forge_piece
-from tests.coding.pipeline import Stripe, check_piece, check_pieces, create_layout, draw_points
+from tests.coding.pipeline import Stripe, check_piece, check_pieces, create_layout, draw_points, view_items
 
 CODE = Code(3, 2, 2, 2, 2, 4)
 
@@ -48,7 +48,7 @@ def test_forgery_fails_the_end_to_end_check_and_the_full_strength_check_names_it
     verifier, pieces = stripe.build_verifier(), stripe.compute_pieces(points)
     pieces[seed] = forge_piece(stripe.a.sharing, pieces[seed])
     assert all(check_pieces(verifier, points, pieces))
-    assert not verifier.check_product(stripe.decode(points, pieces))
+    assert not verifier.check_product(view_items(stripe.decode(points, pieces)))
     verdicts = check_pieces(stripe.build_verifier(FULL_REPETITION_COUNT), points, pieces)
     assert [index for index, is_valid in enumerate(verdicts) if not is_valid] == [seed]
 
@@ -59,9 +59,9 @@ def test_end_to_end_check_rejects_errors_that_vanish_modulo_other_numbers(shape,
     rng = np.random.default_rng(3)
     stripe, points = create_stripe(rng, shape), draw_points(rng, CODE.recovery_threshold)
     verifier, product = stripe.build_verifier(), stripe.decode(points, stripe.compute_pieces(points))
-    assert verifier.check_product(product)
+    assert verifier.check_product(view_items(product))
     product[-1, -1] += error
-    assert not verifier.check_product(product)
+    assert not verifier.check_product(view_items(product))
     product[:2, :2] += [[error, -error], [-error, error]]  # Row and column sums do not change.
     product[-1, -1] -= error
-    assert not verifier.check_product(product)
+    assert not verifier.check_product(view_items(product))

@@ -21,7 +21,7 @@ from privmm.coordinator.shard import verifiers
 from privmm.coordinator.shard.segments import Segment, SegmentStore
 from privmm.coordinator.shard.verifiers import EXPECTED_VALUES_ROUTE, PROJECTION_ROUTE, VerifierBuilder
 from privmm.protocol.specs import SegmentSpec
-from tests.coding.pipeline import Stripe, check_pieces, create_layout
+from tests.coding.pipeline import Stripe, check_pieces, create_layout, view_items
 from tests.waiting import wait_until_async
 
 CODE = Code(3, 2, 2, 2, 2, 4)
@@ -95,8 +95,8 @@ def check_verifier(verifier):
     assert all(check_pieces(verifier, POINTS, pieces))
     assert not any(check_pieces(verifier, POINTS[1:], pieces[:-1]))
     product = LEFT.astype(np.int64) @ RIGHT
-    assert verifier.check_product(product)
-    assert not verifier.check_product(product + 1)
+    assert verifier.check_product(view_items(product))
+    assert not verifier.check_product(view_items(product + 1))
 
 
 async def test_only_owners_project_and_a_second_cell_moves_no_projection(shards):

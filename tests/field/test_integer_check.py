@@ -49,7 +49,7 @@ def test_projection_of_stored_rows_equals_that_of_their_values(item_size):
     matrix, vector = draw_integers(rng, (150, 531), np.int64) >> 64 - 8 * item_size, draw_vector(rng, 150)
     stored = narrow_integers(matrix, item_size).reshape(*matrix.shape, item_size)
     parts = [copy_before_guard_page(part) for part in np.split(stored, [1, 70])]
-    actual, expected = project_stored_rows(vector, parts, item_size), project_rows(vector, matrix)
+    actual, expected = project_stored_rows(vector, parts), project_rows(vector, matrix)
     assert not ((join_limbs(actual) - join_limbs(expected)) % CHECK_MODULUS).any()
 
 

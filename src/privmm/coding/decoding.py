@@ -1,13 +1,9 @@
-"""Recovery of a stripe's product from R pieces at distinct points, or from its collectors' results.
-
-With `points` None, `pieces` are the product's K x L blocks, as `finish_interpolation` returns them.
-"""
+"""Recovery of a stripe's product from R pieces at distinct points, or from its collectors' results."""
 
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from privmm.coding.pads import iterate_pads, split_residues
 from privmm.coding.sharing import Sharing
@@ -75,48 +71,17 @@ def _test_blocks(
     return blocks
 
 
-def decode_packed_stripe(
-    a: Sharing, b: Sharing, points: Sequence[int] | None, pieces: Sequence[Buffer], out: NDArray[np.int64]
-) -> None:
-    """Write the (a.width x b.width) product to `out`, where pieces[n] passed check_packed_piece(points[n]).
-
-    The caller must then call StripeVerifier.check_product(out). If the product is stored as it is, neither
-    transposed nor added to another part's, decode_checked_stripe is cheaper.
-    """
-    if out.dtype != np.int64 or out.shape != (a.width, b.width):
-        raise ValueError(
-            f"out must be int64 of shape {(a.width, b.width)}, got {out.dtype} of shape {out.shape}"
-        )
-    product = out if out.strides[1] == out.itemsize else np.empty(out.shape, np.int64)
-    _decode_rows(a, b, points, pieces, [product[:, :, None].view(np.uint8)])
-    if product is not out:
-        out[...] = product
-
-
-def decode_checked_stripe(
-    verifier: StripeVerifier,
-    points: Sequence[int] | None,
-    pieces: Sequence[Buffer],
-    item_size: int,
-    outs: Sequence[Bytes],
-) -> bool:
-    """Decode, check and narrow a stripe. This is the cheapest way from packed pieces to chunk payloads.
-
-    The flat buffers `outs` receive consecutive whole rows of the (a.width x b.width) product, and together
-    have exactly its size. Each value is `item_size` little-endian bytes. Return whether those bytes pass the
-    end-to-end check; a value that does not fit `item_size` fails it.
-    """
-    a, b = verifier.a_sharing, verifier.b_sharing
-    parts = [np.frombuffer(out, np.uint8).reshape(-1, b.width, item_size) for out in outs]
-    if sum(map(len, parts)) != a.width:
-        raise ValueError(f"outs must hold {a.width} rows, got {sum(map(len, parts))}")
-    _decode_rows(a, b, points, pieces, parts)
-    return verifier.check_stored_product(parts, item_size)
-
-
-def _decode_rows(
+def decode_stripe(
     a: Sharing, b: Sharing, points: Sequence[int] | None, pieces: Sequence[Buffer], outs: Sequence[Bytes]
 ) -> None:
+    """Write the (a.width x b.width) product, where pieces[n] passed check_packed_piece(points[n]).
+
+    With `points` None, `pieces` are the product's K x L blocks, as `finish_interpolation` returns them.
+    `outs` are consecutive ranges of rows with shape (rows, columns, item size), and receive the low bytes of
+    each value. The caller must then call StripeVerifier.check_product(outs).
+    """
+    if sum(map(len, outs)) != a.width or outs[0].shape[1] != b.width:
+        raise ValueError(f"outs must hold {a.width} rows of {b.width} columns")
     code, interpolation = a.code, None
     if points is not None:
         if len(points) != code.recovery_threshold:

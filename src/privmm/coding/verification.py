@@ -21,10 +21,10 @@ from numpy.typing import NDArray
 from privmm.coding.geometry import SharingGeometry
 from privmm.coding.masks import KeyStream, Purpose, fill_from_key
 from privmm.coding.parameters import Code
-from privmm.coding.sharing import Integers, Sharing, Source
+from privmm.coding.sharing import Sharing, Source
 from privmm.field import integer_check
 from privmm.field.bilinear_forms import BilinearForms
-from privmm.field.gemm import PackedMatrix, multiply, pack_right
+from privmm.field.gemm import multiply
 from privmm.field.polynomial import build_vandermonde
 from privmm.field.primes import PRIMES, Buffer, Bytes, Residues
 
@@ -32,7 +32,6 @@ REPETITION_COUNT = 2
 # Four times the projection memory and work of REPETITION_COUNT, so it is used only to name the liar
 # after a failed end-to-end check. See journal/verification.md.
 FULL_REPETITION_COUNT = 8
-_POINT_GROUP_SIZE = 512  # Expected values are computed for this many consecutive points at once.
 
 
 class CheckSecret(NamedTuple):
@@ -156,9 +155,7 @@ class StripeVerifier:
         self._b_integer_vector = b.secret.build_integer_vector(b.sharing)
         self._expected_total = sum(term.total for term in terms) % integer_check.CHECK_MODULUS
         polynomial = np.sum([term.polynomial for term in terms], axis=0)
-        primes = np.array(PRIMES[: len(polynomial)])[:, None, None]
-        self._expected_polynomial = ((polynomial + primes // 2) % primes - primes // 2).astype(np.int16)
-        self._expected_values: dict[int, NDArray[np.int64]] = {}
+        self._expected_polynomial = polynomial % np.array(PRIMES[: len(polynomial)])[:, None, None]
 
     def check_packed_piece(self, point: int, packed: Buffer) -> bool:
         """Test an untrusted piece in its 12-bit wire form: its length, its range and Freivalds' test."""
@@ -174,38 +171,21 @@ class StripeVerifier:
 
         Return `BilinearForms.compute_errors` as (primes, repetitions, blocks). Correct blocks give zeros.
         """
-        expected = self._expected_polynomial.astype(np.int64)
+        expected = self._expected_polynomial
         pairs = zip(blocks, self.a_sharing.code.get_product_exponents(), strict=True)
         return np.stack([self._forms.compute_errors(block, expected[..., n]) for block, n in pairs], axis=-1)
 
     def _get_expected_values(self, point: int) -> NDArray[np.int64]:
-        group, index = divmod(point, _POINT_GROUP_SIZE)
-        if group not in self._expected_values:
-            prime_count, _, coefficient_count = self._expected_polynomial.shape
-            values = multiply(self._expected_polynomial, _build_powers(group, coefficient_count, prime_count))
-            self._expected_values[group] = np.ascontiguousarray(values.transpose(2, 0, 1), np.int64)
-        expected: NDArray[np.int64] = self._expected_values[group][index]
-        return expected
+        code = self.a_sharing.code
+        powers = _build_powers(point, code.recovery_threshold, code.prime_count)
+        return np.sum(self._expected_polynomial * powers, axis=-1, dtype=np.int64)
 
-    def check_product(self, product: Integers) -> bool:
-        """Test a decoded stripe against the plaintext inputs."""
-        if product.shape[0] >= product.shape[1]:
-            first, second = self._a_integer_vector, self._b_integer_vector
-        else:
-            first, second, product = self._b_integer_vector, self._a_integer_vector, product.T
-        return (
-            integer_check.multiply_vectors(integer_check.project_rows(first, product), second)
-            == self._expected_total
-        )
-
-    def check_stored_product(self, parts: Sequence[Bytes], item_size: int) -> bool:
-        """Like check_product, for consecutive ranges of rows with shape (rows, columns, item_size)."""
-        projection = integer_check.project_stored_rows(self._a_integer_vector, parts, item_size)
+    def check_product(self, parts: Sequence[Bytes]) -> bool:
+        """Test what `decode_stripe` wrote against the plaintext. A value that its item cannot hold fails."""
+        projection = integer_check.project_stored_rows(self._a_integer_vector, parts)
         return integer_check.multiply_vectors(projection, self._b_integer_vector) == self._expected_total
 
 
-@lru_cache(maxsize=64)
-def _build_powers(group: int, count: int, prime_count: int) -> PackedMatrix:
-    """Return the first `count` powers of each point of a group, one point a column."""
-    points = range(group * _POINT_GROUP_SIZE, (group + 1) * _POINT_GROUP_SIZE)
-    return pack_right(build_vandermonde(points, range(count), prime_count).transpose(0, 2, 1))
+@lru_cache(maxsize=4096)
+def _build_powers(point: int, count: int, prime_count: int) -> Residues:
+    return build_vandermonde([point], range(count), prime_count)

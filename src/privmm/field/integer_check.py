@@ -173,13 +173,11 @@ def project_rows(vector: CheckVector, matrix: NDArray[Any]) -> CheckVector:
     return _project_parts(vector, [matrix], matrix.shape[1], matrix.itemsize)
 
 
-def project_stored_rows(vector: CheckVector, parts: Sequence[Bytes], item_size: int) -> CheckVector:
+def project_stored_rows(vector: CheckVector, parts: Sequence[Bytes]) -> CheckVector:
     """Return vector' * matrix, for consecutive ranges of rows with shape (rows, columns, item_size)."""
-    if not all(
-        part.flags.c_contiguous and part.shape[1:] == (parts[0].shape[1], item_size) for part in parts
-    ):
-        raise ValueError(f"parts must be contiguous, with equal column counts and items of {item_size} bytes")
-    return _project_parts(vector, parts, parts[0].shape[1], item_size)
+    if not all(part.flags.c_contiguous and part.shape[1:] == parts[0].shape[1:] for part in parts):
+        raise ValueError("parts must be contiguous, with equal column counts and item sizes")
+    return _project_parts(vector, parts, *parts[0].shape[1:])
 
 
 def _project_parts(

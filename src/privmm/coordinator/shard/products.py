@@ -19,13 +19,16 @@ from privmm.chunks.format import (
     get_shape,
     write_header,
 )
-from privmm.coding.decoding import decode_checked_stripe, decode_packed_stripe
+from privmm.coding.decoding import decode_stripe
+from privmm.coding.parameters import Partition
 from privmm.coding.verification import StripeVerifier
 from privmm.coordinator.shard.failures import ProductRangeError
 from privmm.errors import InvalidInputError
 from privmm.field.primes import Buffer
 from privmm.metadata.records import Chunk
 from privmm.protocol.specs import Run
+
+Frames = list[tuple[Chunk, Frame]]
 
 
 def build_range_error(run: Run) -> ProductRangeError:
@@ -43,7 +46,7 @@ class BlockProduct:
         self._run = run
         self._total: NDArray[np.int64] | None = None
         self._part_count = 0
-        self.frames: list[tuple[Chunk, Frame]] = []
+        self.frames: Frames = []
         """Empty until the last part is added."""
 
     def add_part(self, verifier: StripeVerifier, points: list[int] | None, pieces: list[Buffer]) -> bool:
@@ -53,31 +56,35 @@ class BlockProduct:
             (b.width_range, a.width_range) if a.partition.transposed else (a.width_range, b.width_range)
         )
         chunks = self._split_region(rows, columns)
+        is_stored_as_decoded = a.partition.part_count == 1 and not a.partition.transposed
+        if is_stored_as_decoded and chunks[0].columns == columns:
+            frames = [(chunk, allocate_heap_frame(get_frame_size(chunk))) for chunk in chunks]
+            outs = [frame[HEADER.size :].reshape(*get_shape(chunk), -1) for chunk, frame in frames]
+        else:
+            frames, product = [], np.empty((a.width, b.width), np.int64)
+            outs = [product[:, :, None].view(np.uint8)]
+        decode_stripe(a, b, points, pieces, outs)
+        if not verifier.check_product(outs):
+            return False
         try:
-            if a.partition.part_count == 1 and not a.partition.transposed and chunks[0].columns == columns:
-                return self._decode_frames(verifier, points, pieces, chunks)
-            product = np.empty((a.width, b.width), np.int64)
-            decode_packed_stripe(a, b, points, pieces, product)
-            if not verifier.check_product(product):
-                return False
-            self._total = product if self._total is None else _add_exactly(self._total, product)
-            self._part_count += 1
-            if self._part_count == a.partition.part_count:
-                values, self._total = self._total.T if a.partition.transposed else self._total, None
-                self.frames = [
-                    (
-                        chunk,
-                        encode_frame(
-                            values[_slice_region(chunk, rows[0], columns[0])],
-                            self._run.magnitude_bits,
-                            chunk.id,
-                        ),
-                    )
-                    for chunk in chunks
-                ]
+            self.frames = (
+                self._finish_frames(frames) if frames else self._add_product(a.partition, product, chunks)
+            )
         except (InvalidInputError, OverflowError):
             raise build_range_error(self._run) from None
         return True
+
+    def _add_product(self, partition: Partition, product: NDArray[np.int64], chunks: list[Chunk]) -> Frames:
+        self._total = product if self._total is None else _add_exactly(self._total, product)
+        self._part_count += 1
+        if self._part_count < partition.part_count:
+            return []
+        values, self._total = self._total.T if partition.transposed else self._total, None
+        regions = (values[_slice_region(chunk, chunks[0].rows[0], chunks[0].columns[0])] for chunk in chunks)
+        return [
+            (chunk, encode_frame(region, self._run.magnitude_bits, chunk.id))
+            for chunk, region in zip(chunks, regions, strict=True)
+        ]
 
     def _split_region(self, rows: tuple[int, int], columns: tuple[int, int]) -> list[Chunk]:
         item_size = get_item_size(self._run.magnitude_bits)
@@ -93,20 +100,13 @@ class BlockProduct:
             for row, column in itertools.product(range(*rows, height), range(*columns, width))
         ]
 
-    def _decode_frames(
-        self, verifier: StripeVerifier, points: list[int] | None, pieces: list[Buffer], chunks: list[Chunk]
-    ) -> bool:
-        frames = [(chunk, allocate_heap_frame(get_frame_size(chunk))) for chunk in chunks]
-        payloads = [frame[HEADER.size :] for _, frame in frames]
-        if not decode_checked_stripe(verifier, points, pieces, chunks[0].item_size, payloads):
-            return False
+    def _finish_frames(self, frames: Frames) -> Frames:
         for chunk, frame in frames:
             write_header(frame, chunk.id)
             if self._run.is_bound_declared:
                 values = decode_frame(frame, get_shape(chunk), chunk.item_size)
                 check_value_range(int(values.min()), int(values.max()), self._run.magnitude_bits)
-        self.frames = frames
-        return True
+        return frames
 
 
 def _slice_region(chunk: Chunk, row: int, column: int) -> tuple[slice, slice]:
