@@ -178,7 +178,8 @@ class StripeVerifier:
     def _get_expected_values(self, point: int) -> NDArray[np.int64]:
         code = self.a_sharing.code
         powers = _build_powers(point, code.recovery_threshold, code.prime_count)
-        return np.sum(self._expected_polynomial * powers, axis=-1, dtype=np.int64)
+        expected: NDArray[np.int64] = np.vecdot(self._expected_polynomial, powers)
+        return expected
 
     def check_product(self, parts: Sequence[Bytes]) -> bool:
         """Test what `decode_stripe` wrote against the plaintext. A value that its item cannot hold fails."""
