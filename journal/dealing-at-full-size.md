@@ -44,10 +44,14 @@ On the night's machines dealing cost 10 CPU-seconds a GB in the shards and 4 in 
 I had rejected fewer spares, because recipients then pull 12% more subshares and I took the workers for the limit. Now a shard counts the excluded workers that are still connected as part of the malicious tenth,
 and keeps two spares for each remaining one, but at least a tenth of the fleet. With the night's 30 exclusions m is 213, not 186, which by calculation saves 12.7% of the dealers' bytes, and about 7% of the trusted time of dealing.
 Dealers may still lie beyond that count. Once a dealing fails for over a tenth of the fleet, the shard uses all spares again until it restarts. No real machine has run this.
+On 20 local workers with two exclusions, a job's bytes fell by exactly what m = 14 in place of 12 predicts.
+
+The MACs of one tile of B took 142 ms on busy hyperthreads, of which 29 in GMAC. Their GEMM has a depth of 32, and reaches under half the rate of the dealers' GEMM. Blocks of 4,096 residues for 30 recipients,
+in place of 2,048 for 54, take 130 ms: medians of 15 alternated runs. Six other shapes took 135 to 155.
 
 ## What failed, and wrong guesses
 
-- **I expected the cache to halve the MACs' time.** A first probe showed that, because the load fell while it ran. Alternated, A gains nothing and B about 30%. Blocks of 4,096 to 16,384 residues are no better.
+- **I expected the cache to halve the MACs' time.** A first probe showed that, because the load fell while it ran. Alternated, A gains nothing and B about 30%. Larger blocks for 90 or 270 recipients are no better.
 - **I suspected the interpreter lock** when a rehearsal on real machines sent 210 MB/s in place of 320. A shard switches threads only 1,300 times a GB. The profile gave dealing 4.1 CPU-seconds a GB, and the rest to results, which now overlapped it.
 - **A pause in each shard** was the first answer to a partition. Every shard then paid for its own lesson: two or three slow jobs with two shards. The scheduler now pauses the fleet, and collecting with it.
   Failures within 3 s do not count, since they cost no wait.

@@ -100,7 +100,7 @@ def test_no_dealer_has_point_zero():
         deal_tile(Slicing(1, [0], 1, 1, [1]), np.zeros((1, 1, 1), np.int16), [0, 1], lambda *_: None)
 
 
-@pytest.mark.parametrize("size", [1, 2047, 2048, 4225])
+@pytest.mark.parametrize("size", [1, 4095, 4096, 4225])
 def test_a_shard_and_a_recipient_compute_the_same_mac_of_every_byte(size):
     generator, points = np.random.default_rng(size), list(range(1, 120))
     coefficients, keys = (

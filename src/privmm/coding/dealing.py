@@ -29,7 +29,7 @@ from privmm.field.reed_solomon import locate_errors
 from privmm.field.tasks import unpack_rows
 
 _NONCE_SIZE_BYTES = 12
-_MAC_BLOCK_LENGTH, _MAC_GROUP_SIZE = 2048, 54
+_MAC_BLOCK_LENGTH, _MAC_GROUP_SIZE = 4096, 30
 """A block of this many residues, packed for this many recipients, fits the L2 cache."""
 _PROJECTION_COUNT = 2
 """Each misses a wrong subshare with probability about 1/p. A miss costs only the direct path."""
