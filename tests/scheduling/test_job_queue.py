@@ -285,3 +285,12 @@ def test_turn_of_a_consumer_that_returns_after_a_failover_precedes_its_later_tur
     add_jobs(queue, ["cy", "dy"], owner="present")
     groups = {name: queue.assign_group(name, 1.0, 1) for name in ["cy", "dy", "ax", "bx", "cx"]}
     assert sorted(groups, key=groups.get) == ["ax", "bx", "cx", "cy", "dy"]
+
+
+def test_late_turn_does_not_take_a_finish_time_from_another_size_class():
+    queue = JobQueue()
+    add_jobs(queue, ["ax"], owner="absent")
+    add_jobs(queue, ["bx"], SMALL, owner="absent")
+    add_jobs(queue, ["cy"], owner="present")
+    groups = {name: queue.assign_group(name, cost_s, 1) for name, cost_s in [("bx", 0), ("cy", 1), ("ax", 1)]}
+    assert groups["cy"] < groups["ax"]

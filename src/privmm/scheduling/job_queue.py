@@ -314,6 +314,7 @@ class JobQueue:
             quantum.finish_s
             for other in (self._entries.values() if is_batch_job else ())
             if other.lane.consumer_id == entry.lane.consumer_id and other.turn.sequence > entry.turn.sequence
+            if other.lane.size_class == entry.lane.size_class  # Each class has its own clock.
             for quantum in other.turn.quanta.values()
         ]
 
