@@ -71,3 +71,10 @@ def test_busy_time_counts_the_busiest_resource_once():
     meter.end_interval([30, 40], 10, 11)  # The uplink has 3 s of bytes queued.
     meter.end_interval([30, 40], 10, 20)
     assert meter.busy_s == 7
+
+
+def test_workers_that_connect_after_a_failover_or_a_launch_are_measured():
+    add_samples(meter := BottleneckMeter(), range(2), [])
+    add_samples(meter, range(2, 4), [0.1])
+    add_samples(meter, range(4, 12), [0.9] * 8)
+    assert meter.find_bottleneck("b") == "workers"

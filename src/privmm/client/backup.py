@@ -35,7 +35,7 @@ from privmm.chunks.index import CHUNK_FIELDS, replace_holders
 from privmm.chunks.routing import Attempt
 from privmm.client.chunk_copies import list_copies
 from privmm.client.transport import Transport, create_path
-from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
+from privmm.errors import ClusterUnavailableError, FailureKind, InvalidInputError, PrivmmError
 from privmm.metadata.access_records import ReinstatementRecord, RevokedIdentityRecord
 from privmm.metadata.backup_records import decode_entry, get_backup_types
 from privmm.metadata.records import Chunk, JobRecord, MatrixRecord, Record, RevocationRecord
@@ -64,6 +64,8 @@ _REPAIR_STALL_TIMEOUT_S = 30.0
 
 class UnderReplicatedError(ClusterUnavailableError):
     """A restore has finished, and some of its chunks have one copy."""
+
+    kind = FailureKind.OTHER  # The restore has finished, so it cannot be repeated.
 
 
 class BackupSummary(msgspec.Struct, frozen=True):

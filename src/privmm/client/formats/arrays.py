@@ -157,4 +157,4 @@ class NpyStream:
 
     def _read_into(self, elements: NDArray[Any]) -> None:
         if self._file.readinto(elements.view(np.uint8).data) != elements.nbytes:
-            raise ValueError(f"the file is truncated: its header declares shape {self.shape}.")
+            raise ValueError(f"the file is truncated: it declares the shape {self.shape}.")

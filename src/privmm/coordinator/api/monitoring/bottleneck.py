@@ -76,7 +76,13 @@ class BottleneckMeter:
         A tenth of the fleet may report any time, or stall, and cannot move this quantile far.
         """
         samples = self._list_samples(batch_id)
-        samples = list(itertools.dropwhile(lambda item: item.causes[batch_id] == "client", samples))
+
+        def is_before_work(sample: _Sample) -> bool:
+            """After a failover or a fleet's launch, the first samples lack the workers."""
+            has_fleet = 2 * len(sample.busy_times_s) > len(samples[-1].busy_times_s)
+            return sample.causes[batch_id] == "client" or not has_fleet
+
+        samples = list(itertools.dropwhile(is_before_work, samples))
         if len(samples) < 2:
             return None
         first, last = samples[0], samples[-1]

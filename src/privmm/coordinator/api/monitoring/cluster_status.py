@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 from collections import Counter
 from collections.abc import Awaitable, Callable, Container, Iterator, Sequence
-from typing import get_args
+from typing import Any, get_args
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from privmm.coordinator.api.housekeeping import record_seen_nodes
 from privmm.coordinator.api.matrices import list_visible_matrices
@@ -88,38 +88,25 @@ def _find_joined_workers(catalog: Catalog) -> set[str]:
 
 def describe_workers(catalog: Catalog, reports: Sequence[NodeReport]) -> list[WorkerInfo]:
     seen, excluded = catalog.get_all(WorkerRecord), catalog.get_all(ExclusionRecord)
-    connected = {name for report in reports for name in report.telemetry.workers}
+    connected = {name: item for report in reports for name, item in report.telemetry.workers.items()}
     revoked_names = find_revoked_workers(catalog)
     revoked_names.update(name for name, item in seen.items() if catalog.get(RevocationRecord, item.serial))
     revoked_names -= _find_joined_workers(catalog)
     workers = []
-    for name in sorted(connected | seen.keys() | excluded.keys(), key=lambda name: (len(name), name)):
-        samples = [report.telemetry.workers[name] for report in reports if name in report.telemetry.workers]
-        exclusion, renewal = excluded.get(name), catalog.get(RenewalRecord, name)
-        # An open connection keeps the certificate from before a renewal.
-        expires_at = max((sample.certificate_expires_at for sample in samples), default=0.0)
-        workers.append(
-            WorkerInfo(
-                name=name,
-                state="excluded" if exclusion else "active" if samples else "offline",
-                point=samples[0].point if samples else seen[name].point if name in seen else 0,
-                macs_per_second=max((sample.macs_per_second for sample in samples), default=0.0),
-                link_bytes_per_second=max((sample.link_bytes_per_second for sample in samples), default=0.0),
-                accepted_piece_count=sum(sample.accepted_piece_count for sample in samples),
-                excluded_at=exclusion.excluded_at if exclusion else None,
-                evidence=exclusion.evidence if exclusion else None,
-                job_id=exclusion.job_id if exclusion else None,
-                peer_roles=samples[0].peer_roles if samples else "none",
-                peer_port=samples[0].peer_port if samples else "none",
-                seen_at=seen[name].seen_at if name in seen and not samples else None,
-                is_revoked=name in revoked_names,
-                serial=seen[name].serial if name in seen else "",
-                is_usable=not exclusion and any(sample.is_usable for sample in samples),
-                certificate_expires_at=max(expires_at, renewal.certified_until if renewal else 0.0)
-                if expires_at
-                else None,
-            )
-        )
+    for name in sorted({*connected, *seen, *excluded}, key=lambda name: (len(name), name)):
+        report, record, exclusion = connected.get(name), seen.get(name), excluded.get(name)
+        fields: dict[str, Any] = {"name": name, "state": "offline", "point": 0}
+        if record:
+            fields |= {"point": record.point, "seen_at": record.seen_at}
+        if report:
+            # An open connection keeps the certificate from before a renewal.
+            renewal, expires_at = catalog.get(RenewalRecord, name), report.certificate_expires_at
+            expires_at = expires_at and max(expires_at, renewal.certified_until if renewal else 0.0)
+            fields = asdict(report) | {"state": "active", "certificate_expires_at": expires_at or None}
+        if exclusion:
+            fields |= asdict(exclusion) | {"state": "excluded", "is_usable": False}
+        fields |= {"is_revoked": name in revoked_names, "serial": record.serial if record else ""}
+        workers.append(project_record(fields, WorkerInfo))
     return workers
 
 
