@@ -21,8 +21,11 @@ class Outcome(NamedTuple):
     local_fraction: float
 
 
-def run_cells(job_counts, slowdowns=(1, 1, 1, 1), is_local=True):
-    """Run `job_counts[i]` jobs for a consumer on coordinator i. Each shard decodes its cells in turn."""
+def run_cells(job_counts, slowdowns=(1, 1, 1, 1), is_local=True, stuck_consumer=None):
+    """Run `job_counts[i]` jobs for a consumer on coordinator i. Each shard decodes its cells in turn.
+
+    `stuck_consumer` has the most urgent jobs, and reads no block. Its blocks count in no result.
+    """
     harness, generator = Harness(worker_count=0, shard_count=0), random.Random(0)
     for coordinator in COORDINATORS:
         for index in range(2):
@@ -38,29 +41,40 @@ def run_cells(job_counts, slowdowns=(1, 1, 1, 1), is_local=True):
                 a="a",
                 consumer=coordinator,
                 local_coordinators=local_coordinators,
+                group=(coordinator != stuck_consumer,),
             )
             harness.send_event(events.StartJob(spec))
     harness.advance()
     now, free_times, completions, seen_ids, local_count = 0.0, Counter(), [], set(), 0
+    released_count = 0
     while cells := harness.scheduler.window.cells:
         for cell_id in cells.keys() - seen_ids:
             seen_ids.add(cell_id)
             block, shard = cells[cell_id].block, cells[cell_id].block.shard
-            local_count += shard.coordinator == block.job.spec.run.consumer_id
+            local_count += shard.coordinator == block.job.spec.run.consumer_id != stuck_consumer
             duration_s = generator.uniform(0.5, 1.5) * slowdowns[COORDINATORS.index(shard.coordinator)]
             free_times[shard] = max(now, free_times[shard]) + duration_s
             heapq.heappush(completions, (free_times[shard], cell_id, block.id))
         now, cell_id, block_id = heapq.heappop(completions)
         harness.send_event(events.CellClosed(cell_id))
-        harness.send_event(events.ReleaseBlock(block_id))
+        if harness.scheduler.window.blocks[block_id].job.spec.run.consumer_id != stuck_consumer:
+            harness.send_event(events.ReleaseBlock(block_id))
+            released_count += 1
         harness.advance()
-    assert len(seen_ids) == 20 * sum(job_counts)
-    return Outcome(now, local_count / len(seen_ids))
+    expected_count = 20 * sum(
+        n for name, n in zip(COORDINATORS, job_counts, strict=True) if name != stuck_consumer
+    )
+    assert released_count == expected_count
+    return Outcome(now, local_count / released_count)
 
 
 def test_blocks_stay_on_their_consumers_machines_in_a_full_window():
     assert run_cells((4, 4, 4, 4), is_local=False).local_fraction < 0.4
     assert run_cells((4, 4, 4, 4)).local_fraction > 0.9
+
+
+def test_a_consumer_that_is_far_behind_costs_the_others_no_locality():
+    assert run_cells((4, 4, 4, 4), stuck_consumer="c0").local_fraction > 0.9
 
 
 @pytest.mark.parametrize(

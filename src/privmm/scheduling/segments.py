@@ -17,8 +17,9 @@ from privmm.scheduling.state import Share
 from privmm.scheduling.worker_set import NO_WORKERS, WorkerSet
 
 _MAX_ITEM_BYTES = 8
-_MAX_DEALING_SHARD_COUNT = 6
-"""A dealt share of side b is spread over this many shards, since each segment costs all recipients' pulls."""
+_MIN_DEALING_SHARD_COUNT, _DEALT_SEGMENT_S = 6, 3.0
+"""A dealt share of side b is spread over few shards, since each segment costs all recipients' pulls. But its
+segments are this short, because the slowest one keeps the share in transit, and with it the later ones."""
 
 
 class SegmentDispatcher:
@@ -143,7 +144,10 @@ class SegmentDispatcher:
         if share.spec.side == "a":  # Other stripes keep the other shards busy.
             return min(short_count, len(shards), share.spec.tile_count)
         # Every cell waits for side b, so all shards send it. Each segment's plaintext must also fit.
-        shard_count = min(len(shards), _MAX_DEALING_SHARD_COUNT) if dealing else len(shards)
+        shard_count = len(shards)
+        if dealing:
+            dealing_s = send_s * dealing.share_count / len(self._fleet.usable)
+            shard_count = min(shard_count, max(_MIN_DEALING_SHARD_COUNT, int(dealing_s / _DEALT_SEGMENT_S)))
         spread_count = divide_up(shard_count, geometry.partition.sharing_count)
         spread_count = min(spread_count, int(send_s / tuning.ORDER_LATENCY_S))
         source_bytes = _MAX_ITEM_BYTES * geometry.width * (geometry.inner_range[1] - geometry.inner_range[0])

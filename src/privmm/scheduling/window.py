@@ -58,11 +58,15 @@ class Window:
     def iterate_pending_blocks(self) -> Iterator[tuple[Job, int]]:
         """Yield the job and the index of each block that has yet to open, most urgent first.
 
-        The blocks of `stalled_jobs` are left out.
+        The blocks of `stalled_jobs` are left out, and those of a consumer that is over its quota come last.
         """
         jobs = (job for job in self.jobs.values() if job not in self.stalled_jobs)
         blocks = (zip(itertools.repeat(job), reversed(job.pending)) for job in jobs)
-        return heapq.merge(*blocks, key=lambda block: block[0].get_priority(block[1]))
+        full_ids = self._find_full_consumers()
+        return heapq.merge(
+            *blocks,
+            key=lambda block: (block[0].spec.run.consumer_id in full_ids, block[0].get_priority(block[1])),
+        )
 
     def list_reused_shares(self, job: Job, block_index: int, part_index: int) -> list[Share]:
         """Return the shares of a cell that other cells use too, and that are sent ahead of the tasks."""
@@ -94,7 +98,7 @@ class Window:
         for partial_block in list(self._partial_blocks):
             self._open_parts(partial_block, max_count, class_counts)
         queue = sorted((job.get_priority(job.pending[-1]), job) for job in self.jobs.values() if job.pending)
-        consumer_count = len({job.spec.run.consumer_id for job in self.jobs.values()} - {None})
+        consumer_count = self._count_consumers()
 
         def may_open_block(job: Job) -> bool:
             return (
@@ -203,10 +207,21 @@ class Window:
         starts_new_rows = index > job.last_opened_index and index % job.spec.layout.b.range_count == 0
         if consumer_id is None or not starts_new_rows:
             return False
+        return self._consumer_bytes[consumer_id] > self._get_quota_bytes(consumer_count)
+
+    def _count_consumers(self) -> int:
+        return len({job.spec.run.consumer_id for job in self.jobs.values()} - {None})
+
+    def _get_quota_bytes(self, consumer_count: int) -> float:
         capacity_bytes = sum(shard.capacity_bytes for shard in self._fleet.live_shards)
         pool_bytes = tuning.CONSUMER_MEMORY_FRACTION * capacity_bytes
         factor = tuning.MAX_BORROWING_FACTOR if self._consumer_bytes.total() <= pool_bytes else 1
-        return self._consumer_bytes[consumer_id] > factor * pool_bytes / consumer_count
+        return factor * pool_bytes / max(1, consumer_count)
+
+    def _find_full_consumers(self) -> set[str]:
+        """Return the consumers whose open blocks exceed their quota."""
+        quota_bytes = self._get_quota_bytes(self._count_consumers())
+        return {key for key, size_bytes in self._consumer_bytes.items() if size_bytes > quota_bytes}
 
     def _reserve_block(self, block: Block, sign: int) -> None:
         block.shard.reserved_bytes += sign * block.size_bytes
@@ -240,6 +255,15 @@ class Window:
         shards = self._iterate_shards(_get_block_size(a, b) + _get_cell_size(a, b), job)
         if any(shard.coordinator != job.avoided_coordinator for shard in self._fleet.live_shards):
             shards = (shard for shard in shards if shard.coordinator != job.avoided_coordinator)
+        # A machine whose own consumer cannot keep up computes no block for a consumer on another.
+        full_ids, local = self._find_full_consumers(), job.spec.local_coordinators
+        if full_ids and any(
+            shard.coordinator in local and shard.coordinator != job.avoided_coordinator
+            for shard in self._fleet.live_shards
+        ):
+            specs = (item.spec for item in self.jobs.values() if item.spec.run.consumer_id in full_ids)
+            busy_names = {name for spec in specs for name in spec.local_coordinators} - local
+            shards = (shard for shard in shards if shard.coordinator not in busy_names)
         return min(shards, key=get_load, default=None)
 
     def _find_local_block(
