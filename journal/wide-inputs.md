@@ -76,6 +76,31 @@ because a product that waits for memory holds blocks that others need. Row group
 Arrow's allocator kept 400 MB after reading bands of 128 tall columns, so a band now has at most 2^20 cells, or 16 columns.
 Multiplying the centres by each band with `@` kept OpenBLAS's threads spinning, which cost 9 s for each model. `einsum` has no threads.
 
+### Inputs and outputs together
+
+One batch wrote six products of 20,000 x 4,000 while it read a row group of 10,000 x 20,000 and a full-size model. With half of `--client-memory` for inputs it peaked at 3.12 GiB,
+over the limit of 3: nothing was set aside for each writer's samples and blocks. With a third it peaked at 1.83 GiB. These are single runs, and the smaller budget explains only 0.5 GiB
+of the difference. The read-ahead stayed small in both, since the link was local.
+
+## A second attempt at a third
+
+Client CPU-seconds on an idle machine of 32 cores, with 16 workers, in three alternating runs. The files are those of `benchmarks.probabilities`, scored with `--as-float` into Parquet.
+
+| case | 45b55d6 | 87f49ad | ratio of medians |
+|---|---|---|---|
+| Input: 5,000 x 20,000 float32 | 15.4, 9.1, 9.2 | 5.9, 6.1, 5.2 | 0.64 |
+| Input: 20,000 x 20,000 float32, in one row group | 30.3, 25.2, 27.5 | 15.8, 17.7, 20.7 | 0.64 |
+| Output: 3.2e8 scores | 18.1, 16.2, 17.6 | 7.8, 8.4, 11.4 | 0.48 |
+
+**The third is still missed at both ends.** The output takes 1.05 s for each 4e7 scores, within the 1.5 s that a night allows. No step has over a fifth of the profile.
+
+| change | gain by itself |
+|---|---|
+| Float32 columns are spooled as float32 | 0.4 GB less memory for 1e8 cells. Storing them fell from 1.6 s to 0.2 s in one profile, but whole runs on busy cores showed no gain. |
+| Uploads use pyOpenSSL | None above the noise: with its 1 MB chunks, that cohort's time is in the requests. Tiny jobs took the same time. It let the stream drop its own session. |
+| [Unpacking in the cache](batch-start-and-resumption.md#unpacking-a-product) | 0.07 s for each 4e7 scores. |
+| Scaling scores in tiles of 512 KiB | 0.03 s for each 4e7 scores. Not kept. |
+
 ## export_weights
 
 Measuring took two probe rows for each feature, so 8e8 cells for 20,000 features. A linear model after scalers now has its `coef_` read, and each scaler measured with two rows.
