@@ -6,9 +6,9 @@ from collections import Counter
 import msgspec
 from msgspec.structs import replace
 
-from privmm.errors import FailureKind
 from privmm.metadata.records import Record
 from privmm.protocol.batch_api import PartIdentity, PartProgress, ProductOutcome, ProductPage, ProductState
+from privmm.protocol.failure_kinds import redact_message
 
 
 class BatchRecord(Record, frozen=True, kw_only=True):
@@ -43,7 +43,7 @@ class BatchPartRecord(Record, frozen=True, kw_only=True):
     """The newest part has other inputs, or found outputs lost. Once ended, this run does not count."""
 
     def redact_causes(self) -> "BatchPartRecord":
-        failures = [replace(item, cause=FailureKind.OTHER.value) for item in self.progress.failures]
+        failures = [replace(item, cause=redact_message(item.cause)) for item in self.progress.failures]
         return replace(self, progress=replace(self.progress, failures=failures), is_redacted=True)
 
 

@@ -122,7 +122,7 @@ class Reply(msgspec.Struct, frozen=True, kw_only=True):
 class ErrorReply(Reply, frozen=True):
     error: str
     kind: str = ""
-    """The name of a FailureKind, in lower case."""
+    """The name of a FailureKind, in lower case, if the status does not imply it."""
 
 
 class UploadRequest(Request, frozen=True):

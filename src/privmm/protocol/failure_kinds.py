@@ -38,6 +38,14 @@ def redact_error(error: BaseException) -> str:
     return f"{cause} on line {lines[-1]}" if lines else cause
 
 
+def redact_message(message: str) -> str:
+    """Version 0.1.0 stored whole messages. Those that quote values hold the last words of their kind."""
+    kinds = (kind for kind in FailureKind if " ".join(kind.value.split()[-2:]) in message)
+    error, side = InvalidInputError(message, kind=next(kinds, None)), message.partition(" ")[0]
+    error.subject = (side, "") if side in ("features", "weights") else None
+    return redact_error(error)
+
+
 def classify_job_error(message: str) -> FailureKind:
     """Only a product that exceeds its bound would fail again on any fleet."""
     return FailureKind.OVERFLOW if _RANGE_PATTERN.match(message) else FailureKind.JOB_FAILED

@@ -84,9 +84,8 @@ def create_api_application(context: Context) -> web.Application:
             response = await handler(request)
         except PrivmmError as error:
             status = next(status for error_type, status in _STATUS_BY_ERROR if isinstance(error, error_type))
-            response = web.json_response(
-                {"error": str(error), "kind": error.kind.name.lower()}, status=status
-            )
+            kind = {} if error.kind is type(error).kind else {"kind": error.kind.name.lower()}
+            response = web.json_response({"error": str(error), **kind}, status=status)
         except web.HTTPError as error:
             response = web.json_response({"error": error.text}, status=error.status)
         except ConnectionError:

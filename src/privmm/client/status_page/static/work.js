@@ -47,7 +47,7 @@ function createBatch(batch) {
     createElement("div", { class: "heading" },
       createElement("span", {}, `${batch.has_silent_part ? "At least " : ""}${formatCount(batch.succeeded_count)} of ${formatCount(batch.product_count)} succeeded, ${formatCount(batch.failed_count)} failed`),
       createElement("span", { class: batch.state === "running" ? "pace" : "muted" }, describePace(batch))),
-    batch.bottleneck && createElement("p", { class: "bottleneck" }, createElement("strong", {}, `Bottleneck: the ${batch.bottleneck}.`), ` To go faster, ${batch.bottleneck_advice}.`),
+    batch.bottleneck && createElement("p", { class: "bottleneck" }, createElement("b", {}, `Bottleneck: the ${batch.bottleneck}.`), ` To go faster, ${batch.bottleneck_advice}.`),
     absentParts && createElement("p", { class: "incomplete" }, `Nobody runs part ${absentParts}. Run the batch's command for it to continue.`),
     createFailures(batch));
 }
