@@ -64,6 +64,22 @@ Cells of over 32 MB now leave the speeds alone. A slow shard still gets fewer of
 Each dealt stripe now also goes to the first free shard. Before, one shard dealt its last stripes alone for a minute after a failover: the first jobs ended at 160 s, and now at 120.
 With one coordinator at a third of the others' link, or 20 s after a crashed one has returned, the useful cores are above 320 again.
 
+## What the real night showed
+
+**Locality was lost entirely.** The host took up to half of one coordinator, and its consumer fell three jobs behind. Its quota held its blocks back, and they filled the whole search for a local block.
+My simulations of a slow coordinator had missed that, because a simulated client reads blocks in any order and is never slow. Such a consumer's blocks now come last, and its machine computes no block for another.
+In the bare scheduler, with one consumer that reads nothing, the others' local fraction rises from 0.24 to over 0.9.
+
+**The first cohort took about 850 s, where I had predicted 380 to 450.** Dealing cost 14 core-seconds a GB, and not 8.4. A segment of B then lasts 35 s, and only three Bs, or 24 segments, are in transit.
+One slow coordinator kept all three there, and the other five were idle for 70 s. A dealt B now has segments of 3 s at the probed rate, which is one for each shard.
+
+| One coordinator with 1.6 of 4 cores, seconds 60 to 140 | The other five are busy | Shares, GB |
+|---|---|---|
+| 8 segments | 39 to 100% | 95 |
+| 24 segments | 75 to 100%, mostly over 93 | 122 |
+
+The shards then deal earlier and decode later, so this does not show a shorter cohort. It has not run on real machines.
+
 ## Bugs
 
 - **The scheduler raised KeyError** if a worker left between an order of its share and the next `advance`. A task that is repeated after a withdrawn piece orders shares outside of `advance`, and the liar that caused the withdrawal is excluded just then. One full-size simulation in about ten hit it.
@@ -74,5 +90,5 @@ With one coordinator at a third of the others' link, or 20 s after a crashed one
 - **The first two cohorts together.** The first needs every B, so the trusted side limits it, and the workers limit the rest. Running each new B against two cohorts would gain about 50 s. The client submits the second cohort in reverse order, and its upload ends late.
 - Sending the Bs during the first cohort's upload. No job exists yet, so nothing has a plan.
 - Segments on a coordinator that holds their chunks: 0.27 GB a job, or about 1% of the trusted time.
-- More segments for each B, or a fourth B in transit. Both raised the shards that deal from about 18 to 20, and the rate not at all.
+- A fourth B in transit, or 12 segments. With equal coordinators both raised the shards that deal from about 18 to 20, and the rate not at all. That is why I had wrongly left the segments alone before the night.
 - Fewer spare dealers once the liars are excluded. It would save 13% of the dealt bytes, but a replaced worker can lie too.

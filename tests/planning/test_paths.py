@@ -29,6 +29,10 @@ def test_behind_a_thin_uplink_both_peer_paths_are_chosen_and_move_under_twice_th
         (BATCH, {"macs_per_second": 1e8}),
         (BATCH, {"link_bytes_per_second": 1e6, "shard_rates": None}),
         (BATCH, {"shared_core_count": 2, "shard_rates": LinkRates(1e8, 1e8, 1e8)}),
+        (
+            Problem(Factor(1000, 2, 30, 30), Factor(256, 2, 30, 8), 64, 4),
+            {"shared_core_count": 32, "shard_rates": None, "shard_count": 3, "macs_per_second": 8e9},
+        ),
         (Problem(Factor(100, 2, 10, 1), Factor(100, 2, 10, 1), 100, 4), {}),
     ],
     ids=[
@@ -39,6 +43,7 @@ def test_behind_a_thin_uplink_both_peer_paths_are_chosen_and_move_under_twice_th
         "slow CPUs",
         "slow links",
         "one small machine",
+        "one large machine",
         "tiny job",
     ],
 )

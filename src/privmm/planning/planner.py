@@ -228,12 +228,14 @@ def _list_paths(problem: Problem, fleet: FleetSummary) -> list[Paths]:
     """Return the paths to price. The first uses the fewest peer roles.
 
     With an entropy device, pads would weaken secrecy, and only the shards that can read it could deal.
+    On one machine, peer roles only add work for the same cores.
     A batch never drops a peer path, because workers measure lower rates under its own load.
     """
     if paths := FIXED_PATHS.get(fleet.data_path):
         return [paths._replace(is_collected=False) if problem.stores_masks else paths]
     is_link_too_slow = fleet.shard_rates and min(fleet.shard_rates) < _MIN_PEER_SHARD_BYTES_PER_SECOND
-    if not fleet.peer_count or problem.stores_masks or is_link_too_slow:
+    is_one_machine = fleet.shared_core_count and not fleet.has_slow_coordinator_links
+    if not fleet.peer_count or problem.stores_masks or is_link_too_slow or is_one_machine:
         return [DIRECT_PATHS]
     options = (sorted({is_used, True}) for is_used in problem.batch_paths[:2])
     return list(itertools.starmap(Paths, itertools.product(*options)))
