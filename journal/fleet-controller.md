@@ -51,6 +51,7 @@ revocation precedes the termination. "Listed, with a revoked key of mine" means 
 
 - Commands run under `timeout`, so that a launch which outlives a killed controller still ends. Killing it with the controller could leave a machine that `--list` does not show.
 - Their outputs are files. A pipe stays open for as long as a worker that the command started in the background.
+- The audit's empty list, with exit status 0, hid a foreign machine, whose name the controller then launched and terminated. It now remembers every foreign name.
 - A fixed join timeout is wrong for either local processes (5 s) or clouds (minutes), so it follows the measured joins, and doubles on each miss.
 - The workers' encrypted replica of the access state at first included the new records, which would have exceeded its message at a few hundred names. Reading found it; a test now covers it.
 
@@ -58,7 +59,8 @@ revocation precedes the termination. "Listed, with a revoked key of mine" means 
 
 `python -m benchmarks.fleet_release` pauses a client. The first rule kept workers 70% busy, which is exactly where the cluster starts to call them the bottleneck. It
 released 5 of 12 machines after 51 s of a paused client, but later changed between 7 and 12 every 50 s. The target is now 50%, and the delay of a release doubles
-whenever one is undone. In the model of `test_controller_state.py` that bounds the releases to 7 an hour; the damping was not run again on a real cluster.
+whenever one is undone. In the model of `test_controller_state.py` that bounds the releases to 7 an hour. In a second real run, the fleet fell from 12 to 4 after 55 s of a paused client,
+was back at 12 83 s after the client resumed, and was released once more in the next 330 s. Workers and coordinators shared three cores, so that bottleneck is ambiguous.
 
 ## Three nights
 

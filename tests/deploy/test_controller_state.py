@@ -256,3 +256,17 @@ def test_random_faults_never_pass_the_maximum_and_the_fleet_recovers(seed):
     world.demand["job_count"] = 0
     world.advance(IDLE_TIMEOUT_S + 5)
     assert not world.machines and not any(world.keys.values())
+
+
+def test_foreign_name_is_not_launched_while_the_list_omits_it():
+    world, foreign_names = World(), {"w-1"}
+    world.list_names = lambda: set(world.machines) | foreign_names
+    world.demand["job_count"] = 1
+    world.advance(10)
+    world.list_names = set
+    world.excluded_names.add("w-0")
+    world.advance(20)
+    world.list_names = lambda: set(world.machines) | foreign_names
+    world.advance(120)
+    assert not world.launches["w-1"] and not world.terminations["w-1"]
+    assert len(world.usable_names) == 10

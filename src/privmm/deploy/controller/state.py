@@ -78,6 +78,8 @@ class FleetState:
         self._machines = defaultdict[str, _Machine](_Machine)
         self._listed_names = frozenset[str]()
         self._listed_at = -math.inf
+        self._foreign_names = set[str]()
+        """Those that were ever listed without a token of this controller. A later list may be truncated."""
         self._join_durations_s = deque[float](maxlen=100)
         self.needs_listing = True
         """Whether a machine is starting, stopping or offline."""
@@ -107,6 +109,7 @@ class FleetState:
             self.observe_outage()
         workers = {worker.name: worker for worker in view.workers}
         changing_names = {name for name, item in self._machines.items() if item.action_ended_at >= now}
+        self._foreign_names |= self._listed_names - workers.keys() - changing_names
         stops, kept = list[Stop](), list[ManagedWorker]()
         for worker in (worker for name, worker in workers.items() if name not in changing_names):
             if cause := self._find_stop_cause(worker, view, now):
@@ -193,8 +196,8 @@ class FleetState:
         self, view: FleetView, occupied_names: set[str], count: int, now: float
     ) -> list[Launch]:
         """Use the first free names, which each night then shares, or a spare after two failures."""
-        unavailable_names = occupied_names | self._listed_names | view.excluded_names | view.foreign_names
-        free_names = (name for name in self._iterate_names(view) if name not in unavailable_names)
+        unavailable_names = self._foreign_names | view.excluded_names | view.foreign_names
+        free_names = (name for name in self._iterate_names(unavailable_names) if name not in occupied_names)
         names = sorted(free_names, key=lambda name: self._machines[name].failure_count // 2)
         new_names = [name for name in names if name not in view.counted_names]
         refused_names = set(new_names[max(0, view.max_new_name_count) :])
@@ -205,16 +208,14 @@ class FleetState:
             machine.launched_at, machine.unusable_since, machine.stop_count = now, None, 0
         return launches
 
-    def _iterate_names(self, view: FleetView) -> Iterator[str]:
+    def _iterate_names(self, unavailable_names: set[str]) -> Iterator[str]:
         """Generated names are bounded, so that failing launches cannot use up the evaluation points."""
         settings = self._settings
-        if settings.names:
-            return iter(dict.fromkeys(settings.names))
-        names = (f"{settings.name_prefix}-{index}" for index in itertools.count())
-        own_names = (
-            name for name in names if name not in view.excluded_names and name not in view.foreign_names
+        names = dict.fromkeys(settings.names) or (
+            f"{settings.name_prefix}-{index}" for index in itertools.count()
         )
-        return itertools.islice(own_names, 2 * settings.max_worker_count)
+        available_names = (name for name in names if name not in unavailable_names)
+        return itertools.islice(available_names, len(settings.names) or 2 * settings.max_worker_count)
 
 
 def _get_retry_delay_s(first_delay_s: float, attempt_count: int) -> float:
