@@ -67,7 +67,7 @@ With one coordinator at a third of the others' link, or 20 s after a crashed one
 ## What the real night showed
 
 **Locality was lost entirely.** The host took up to half of one coordinator, and its consumer fell three jobs behind. Its quota held its blocks back, and they filled the whole search for a local block.
-My simulations of a slow coordinator had missed that, because a simulated client reads blocks in any order and is never slow. Such a consumer's blocks now come last, and its machine computes no block for another.
+My simulations of a slow coordinator had missed that, because they slowed only its link, and a simulated client reads blocks in any order. Such a consumer's blocks now come last, and its machine computes no block for another.
 In the bare scheduler, with one consumer that reads nothing, the others' local fraction rises from 0.24 to over 0.9.
 
 **The first cohort took about 850 s, where I had predicted 380 to 450.** Dealing cost 14 core-seconds a GB, and not 8.4. A segment of B then lasts 35 s, and only three Bs, or 24 segments, are in transit.
@@ -79,6 +79,8 @@ One slow coordinator kept all three there, and the other five were idle for 70 s
 | 24 segments | 75 to 100%, mostly over 93 | 122 |
 
 The shards then deal earlier and decode later, so this does not show a shorter cohort. It has not run on real machines.
+Neither simulation had finished a job after 480 s. The simulated cores serve requests in order, so each tile and each slice of a block on the overloaded machine probably waits for seconds, which exaggerates its slowness.
+The weakness behind it is real: no other shard takes over a segment or a cell that a slow one has begun.
 
 ## Bugs
 
