@@ -17,6 +17,9 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [A simulator with the coordinators' links, slow links under promise 5, and a worker's leak](simulator.md)
 - [Planning from the coordinators' measured links](link-rates.md)
 - [The first whole night](first-night.md), and [the second](second-night.md), on a build that did not land
+- [The night on the peer paths](third-night.md), and its tuning: [scheduling](night-scheduling.md), [dealing](dealing-at-full-size.md), [results](result-path.md), [the transport](local-products.md), [workers](worker-resources.md) and [the start and resumption of parts](batch-start-and-resumption.md)
+- [Timing collectors](collector-timing.md)
+- [What large, churning and uneven fleets still cost](fleet-limits.md)
 - [The planner: the fastest plan that also holds on a degraded fleet](planner.md)
 - [Stalls and growth under the fleet scheduler](stalls.md)
 - [Batches: parts, their shared inputs, and the dry run](batches.md)
@@ -33,7 +36,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [The network among workers](peer-network.md), [dealing](dealing.md) and [collecting](collecting.md)
 - [The choice of a data path](path-choice.md), and [changing a batch's code](code-changes.md)
 - [Products that cross no link](locality.md)
-- [The peer paths on a fifth of the fleet](peer-paths-trial.md)
+- [The peer paths on a fifth and a quarter of the fleet](peer-paths-trial.md)
 - [Fair queuing among clients](fair-queuing.md)
 - [Coordinators that are slow, but alive](slow-coordinators.md)
 - [A run's identity, reuse and takeover](run-identity.md)
@@ -77,13 +80,16 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Deployment: identities, local clusters and resumable batches](deployment.md)
 - [Access: the policy, roles, short certificates, revocation and retirement](access.md)
 - [Enrollment at boot](enrollment.md)
+- [Provisioners and the fleet controller](fleet-controller.md)
+- [Measuring the bottleneck and the time left](bottleneck.md)
 - [Status, metrics and logs](monitoring.md)
 - [The status of a batch's products, and the audit of data](batch-status.md)
 
 ## Audits and reviews
 
 - [Auditing the promises under faults](faults.md)
-- [The audits](audit.md)
+- [The audits](audit.md), and [real power loss](power-loss.md)
+- [Deleting lines without changing behavior](trimming.md)
 - [Code review and fuzzing](review.md)
 - [Tests that the input contract superseded](superseded-tests.md)
 - [Review of durability](review-durability.md)

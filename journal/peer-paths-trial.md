@@ -1,4 +1,4 @@
-# The peer paths on a fifth of the fleet
+# The peer paths on a fifth and a quarter of the fleet
 
 ## Question, written before the run
 
