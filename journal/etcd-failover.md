@@ -130,3 +130,19 @@ and that of chunks needs k of n coordinators and judges by progress, so they hav
 - https://etcd.io/docs/v3.5/learning/api_guarantees/ and the v3.3.1 text of the same page
 - https://github.com/etcd-io/etcd/issues/18089 and /issues/15247
 - https://github.com/kubernetes/kubernetes/issues/89881
+
+## Measured times of etcd alone
+
+Three members on one shared 32-core AMD EPYC VM, from `python -m benchmarks.etcd latency`. Starts
+include about 1 s of Python start-up.
+
+| event | writes resume | registration gone |
+|---|---|---|
+| etcd's leader killed | 0.6-0.8 s | 0.6-0.8 s |
+| a follower killed | 0.01 s | 0.1-0.2 s |
+| etcd's leader paused | 0.8 s | 5.1-5.4 s |
+| a follower paused (clients of other members) | 0.15 s, by design | 3.9 s |
+| SIGTERM | 0.2 s at most | 0.2 s at most |
+
+A machine that loses power or its network behaves as a paused one. With other load on the machine, the first start takes 2.5-3.7 s,
+a cold start 4.7-6.6 s, and one member's restart 1.8-3.0 s.

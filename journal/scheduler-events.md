@@ -57,3 +57,14 @@ Its runs with 3,000 workers did not end within 150 s in either version.
 
 The simulated failover takes its detection time as a parameter: the silence rules are still outside the state machine. Simulated shards send no
 `ProjectionsKept`, and the simulator still models the dispatcher.
+
+## The scheduler's CPU
+
+    python -m benchmarks.hostile_fleet.scheduler_cost      # and --workers 300
+
+These are for the simulated full-size night on 24 shards, in one run on a busy machine. They leave out sockets and TLS.
+
+| Workers | Jobs queued | Tasks per second | Cores |
+|---|---|---|---|
+| 300 | 400 or 8,000 | 1,432 | 0.10 to 0.14 |
+| 3,000 | 400 | 11,726 | 0.69 |

@@ -152,3 +152,45 @@ or less no case passed 1.79, and most were near 1.1. For 4 x 12 full-size jobs t
 - A first soak of six minutes on a quieter machine cancelled almost no transfer, and I blamed the allocator's free lists.
 - **etcd does not leak.** It compacts every 5 minutes and keeps the last 5, so its history grows for the first 10. Its memory was flat from
   minute 13 on, and a 10-minute soak cannot show that.
+
+## Simulated nights and earlier ratios
+
+The night of 400 full-size jobs, on swinging one-core workers with T = 30 and a lying tenth:
+
+    python -m benchmarks.simulation night --collusion-threshold 30 --tile-factor 8 --local-clients --clients 6 --workers 1000 --simulated-jobs 80
+
+| Workers | Clients | Paths | Minutes |
+|---|---|---|---|
+| 300 | on the coordinators' machines | dealt | 65, extrapolated from 120 jobs |
+| 1,000 | on the coordinators' machines | dealt and collected | 29 to 35, extrapolated from 80 jobs |
+| 300 | eight other machines | dealt and collected, and direct for some jobs | 67 |
+| 300, of which 30% are replaced | the same | the same | 68 |
+
+With two-core workers, and shards, tunnel and clients on the same 24 cores (`night --shared-cores --tile-factor 8 --simulated-jobs 120`), the first 120 jobs take 898 s.
+At the rate of `--replaced-fraction 0.3`, 115 jobs take 1,140 s, because the shards read and encode each share again for each newcomer.
+
+The remaining figures of this section are from commit `45b55d6`, on the direct path and with no CPU cost for a worker's traffic.
+There, the worst of all behaviors and two seeds was 1.95 in the cases above, and 1.88 for grids of 64 jobs.
+
+On 60 workers and 6 shards, with one seed, `release`, `release_when_late`, `reconnect`, `paused` and `misreport_memory` give at most 1.90
+in these cases.
+
+With 10, 25, 50 and 75% of 60 workers on 8 cores (`--cases mixed`), the ratios are 1.84, 1.95, 1.78 and 1.78.
+
+For 2 x 8 full-size jobs on 300 workers and 24 shards (`--cases full --shards 24`), with one seed of `silent`, `mix` and `stall_until_overdue`:
+
+| A worker's link | Healthy | Ratio |
+|---|---|---|
+| 100 MB/s | 103 s | 1.75 |
+| 10 MB/s | 299 s | 1.82 |
+| 2 MB/s | 1,393 s | 1.83 |
+
+Where the coordinators' links are the limit, 6 x 24 full-size jobs with R = 224 and 30 liars take:
+
+    python -m benchmarks.simulation night --cohorts 6 --models 24 --group-size 3 --splits 45,1,2 --fleets swinging full
+
+| Fleet | Seconds |
+|---|---|
+| At full speed | 1,751 |
+| A changing half slowed 3x | 1,791 |
+| The same, and 30 more workers vanish half-way (`--loss-at-s 900`) | 1,946 |
