@@ -73,3 +73,14 @@ Six of nine meet it, and the misses are 7%, 11% and 25%. The profile is now flat
 lines of each file in Python, on one thread. With `missing_weights` and a column that no model uses, or with cohorts that have no
 column names, each model is read twice; that was not measured. The last change formats a pack's text on four threads in place of one,
 and its gain by itself was not measured either.
+
+## A thousand models
+
+`python -m benchmarks.packing` scores 20,000 x 500 decimals against 1,000 one-column models, on 12 local workers. These are the ranges of
+three runs on a 32-core AMD EPYC machine:
+
+| Models, outputs | A file each | All in one file | Writing 1,000 outputs alone | Rerun with one model changed |
+|---|---|---|---|---|
+| npy, npy | 6.1 to 9.6 s | 2.3 to 3.9 s | 1.4 to 3.5 s | 2.5 to 2.9 s |
+| CSV, Parquet | 11.1 to 19.2 s | 3.5 to 4.9 s | 3.2 to 5.4 s | 5.3 to 7.8 s |
+| CSV, CSV | 13.5 to 15.8 s | 4.3 to 5.1 s | 10.0 to 10.1 s | 5.3 to 6.9 s |
