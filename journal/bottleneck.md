@@ -32,9 +32,14 @@ Wrong guesses, in order:
    time off. The excess now carries over, and they read 0.81 to 1.0.
 3. A paused coordinator showed `client` for the first 10 s, since the client was uploading to it. A sample in which the leader's
    own timer was late by half now counts against the cluster.
+4. After a leader's kill, a batch on throttled workers showed `coordinators` until its end. The window's first sample had no worker to
+   compare with. It now starts once half of them are connected.
 
 Known limits: a worker whose process is paused while it is idle does not count as busy. A link that becomes slow counts only once
 the worker has measured its new rate. A client's thin link to the coordinators counts as the client's.
+
+A blocked peer port never got a fifth of the fleet's reports: its worker connects outward, and the others then reuse those connections.
+So a port is `unreachable` after one report, until its worker accepts a connection.
 
 ## The time left
 
@@ -46,7 +51,9 @@ four of 300 and then four of 1,700; four of 1,900 and then four of 100; or seven
 | Multiply-adds of delivered rows, from the first progress (25 to 30 s) | 2.46 | 1.49 | 2.70 | 1.45 |
 | Of accepted pieces (25 to 29 s) | 1.69 | 1.14 | 1.15 | 1.27 |
 | The rate kept between bursts, until a gap is the longest so far (42 to 44 s) | 1.02 | not run | 0.99 | 1.56 |
-| Until a gap is half of the time so far, or 30 s: chosen | RESULTS |
+| Until a gap is half of the time so far, or 30 s: chosen (42 to 44 s, on one core) | 0.98 | 1.10 | 1.10 | 1.15 |
+
+The chosen estimate stayed within 0.95 and 1.24 from 28% to 90% of each run. "Large first" read 1.32 at 23%. In the last 3 s it is up to 2x too high.
 
 Delivered rows come in bursts, because many jobs run at once. Pieces do too, when workers run in lockstep. The first two figures for
 "even" also include a fault of the test: it throttled the workers after they had reported their speeds, and the cluster's true rate then rose by half in mid-batch.
@@ -68,4 +75,5 @@ exit status 1 and 75. Two patterns remain: one finds the position in a message, 
 - `test_failure_is_not_searched_for_each_ordinary_file_of_its_input` is deleted, with the search of messages for paths.
 - `test_paths.py` no longer asserts the planner's "limited by" text, which is deleted.
 - `test_workload.py` reports multiply-adds, and takes one more sample, since a rate now starts at the first progress.
+- `test_status_page_batch.py` counts the products of all batches after a search, which now clears the selected batch.
 - Tests of retryable failures expect exit status 75, and those of problems expect the cause of a part's stop.
