@@ -86,3 +86,16 @@ only for the registration revision that it names, so a restart makes the status 
 | 100,000 chunks: start to first inventory | 0.95 s |
 | 100,000 chunks: between listings | 0.4% of a core |
 | 100,000 chunks: one listing (three a minute) | 0.19 core-seconds |
+
+## Measured cost
+
+`python -m benchmarks.transport chunks privmm`: loopback TLS, ext4, a 32-core AMD EPYC VM under other load.
+Ranges are of three runs, in CPU-seconds per GB of stored bytes.
+
+| operation | sender | receiver |
+|---|---|---|
+| Write a 6-byte result locally and to a peer | 1.4-1.7 | 1.2-1.9 |
+| Download it into an int64 array | 1.2-1.4 | 1.7-2.0 |
+| Upload int16 values | not measured | 4.3-4.6 (both copies) |
+
+A 100 x 100 chunk takes 10 ms to store twice and 3 ms to download (p50).

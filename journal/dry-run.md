@@ -55,13 +55,13 @@ reading itself.
 The first range had no margin. On a busy machine with 12 workers, the real time was 2.4 and 1.3 times its upper end for two batches, and
 0.8 of its lower end for another, because the workers' reported speed ranged from 2.4e10 to 1.4e11 with the previous batch's shapes. So each
 end has a margin of 2. With it, 2 of 7 batches still exceeded the range on that machine, by 1.4 and 1.5 times. On an idle machine all 24 were
-inside (docs/cli.md), the closest at 4.1 s of 4.2.
+inside (see below), the closest at 4.1 s of 4.2.
 
 The price is precision on short local batches: the fitted model was within 30% there, and the range spans 6 to 140 times. The trusted CPU is
 a lower bound again. Jobs' latencies are summed in the upper end although they overlap, which is most of its width for many tiny jobs.
 
 ## The ranges on three fleets
 
-`python -m benchmarks.dry_run` ran eight batches of 0.5 to 6 s on each of three local fleets, on the same machine: 30 workers, 30 throttled
+`python -m benchmarks.dry_run` ran eight batches of 0.5 to 6 s on each of three local fleets, on a 32-core AMD EPYC machine: 30 workers, 30 throttled
 ones, and 100. All 24 times were in their ranges, whose ends differed 6 to 140 times, most for the shortest batches. The bytes were
 within 8%, and the real trusted CPU was 1.7 to 10 times the bound. Long batches have not been compared.

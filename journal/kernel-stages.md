@@ -40,3 +40,15 @@ Smaller changes, as shares of the decoding stage's profile on Zen 5:
 - **Encoding and decoding use the plain kernel.** Their right operand is used for only 54 or 300 rows, at a depth of 32
   to 170, where the task kernel's measurements leave little to gain. This was not tried. The multiplication loop is
   47-63% of each stage, and what remains is spread over unpacking, reduction, CRT, packing and the check.
+
+## The stages of one job of the night
+
+`python benchmarks/stages.py` gives the trusted side's arithmetic for one 200,000 x 20,000 x 4,000 job at K, P, L = 43, 1, 2, whose A
+is used 40 times and whose B 10 times. These are CPU-seconds in one run on a 32-core Zen 3, with every core busy.
+
+| stage | CPU-seconds |
+|---|---|
+| masks and check projections | 3 |
+| encode shares for 300 workers | 11 |
+| check pieces, with their expected values | 5 |
+| decode, check end to end, and write chunk payloads | 25 |
