@@ -67,3 +67,10 @@ but would need the unpacking to move to its thread. That is not built.
 
 A second model found a wrong product. A declared version entered the key without the input's name, so small models that all stated "1" gave equal packs, and a resumed batch
 with one model replaced adopted the old pack. The name is now part of the key. The night's versions were all distinct.
+
+## Polls
+
+In the third night, etcd and the coordinators' main processes took 7% of the trusted CPU time. On three local coordinators with one consumer, etcd got 25 reads a second, against 2.6 when idle.
+Each poll checks revocations with a read of a majority, and one without news makes the leader read again. The long poll's wait and the period now grow with the size of the blocks, up to 2 s and 0.2 s.
+At one block a second that is about 2 such reads a second for each part, in place of 5.5. This is computed: local blocks are too small to change anything.
+Checking revocations less often would save more, and would let a revoked client learn of further blocks. The night's profile also had TLS handshakes, and the local run opened no connection in its steady state.

@@ -11,7 +11,7 @@ from contextlib import suppress
 
 import aiohttp
 
-from privmm.chunks.streams import HeldBlock, StreamPoll, StreamReply
+from privmm.chunks.streams import MAX_POLL_WAIT_S, HeldBlock, StreamPoll, StreamReply
 from privmm.chunks.transfer import is_exact_cover
 from privmm.client.batch.block_reader import BlockReader, RowRange, Rows, list_ranges
 from privmm.client.connection import Connection
@@ -21,9 +21,11 @@ from privmm.protocol.api import JobInfo
 
 _POLL_WAIT_S = 0.5
 _POLL_PERIOD_S = 0.05
-"""A poll takes as much CPU time as receiving 2 MB, and its reply lists every held block. So while large
+"""A poll takes as much CPU time as receiving 2 MB, and one or two reads of an etcd majority. So while large
 blocks flow, one poll serves all that arrive or are consumed in this time."""
 _LARGE_BLOCK_ENTRY_COUNT = 1 << 16
+_MAX_UNSCALED_ENTRY_COUNT = 1 << 20
+"""Larger blocks arrive less often, so both times grow with their size, up to a wait of MAX_POLL_WAIT_S."""
 _MIN_READ_ATTEMPT_COUNT = 5
 """A block that cannot be read is computed again elsewhere, which can outlast the retry timeout."""
 
@@ -39,6 +41,8 @@ class BlockStream:
         self._starved_run_ids: set[str] = set()
         """The products whose readers wait for a block that the cluster has yet to compute."""
         self._lost_ids: set[int] = set()
+        self._block_entry_count = 0
+        """Of the largest block in the last reply that listed any."""
         self._error: BaseException | None = None
         self._changed, self._has_news = asyncio.Event(), asyncio.Event()
         self._reader: BlockReader
@@ -219,9 +223,11 @@ class BlockStream:
     async def _follow_blocks(self) -> None:
         version = -1
         while True:
-            reply = await self._poll(version, _POLL_WAIT_S)
+            reply = await self._poll(version, _POLL_WAIT_S * self._get_time_scale())
             version, self._blocks = reply.version, reply.blocks
-            self._lost_ids &= {block.id for blocks in reply.blocks.values() for block in blocks}
+            blocks = [block for blocks in reply.blocks.values() for block in blocks]
+            self._lost_ids &= {block.id for block in blocks}
+            self._block_entry_count = max(map(_count_entries, blocks), default=self._block_entry_count)
             self._announce_change()
             await self._wait_for_period()
 
@@ -235,7 +241,14 @@ class BlockStream:
                     await self._poll(-1, 0.0)
 
     async def _wait_for_period(self) -> None:
-        blocks = (block for blocks in self._blocks.values() for block in blocks)
-        shapes = ((block.rows[1] - block.rows[0], block.columns[1] - block.columns[0]) for block in blocks)
-        if any(height * width >= _LARGE_BLOCK_ENTRY_COUNT for height, width in shapes):
-            await asyncio.sleep(_POLL_PERIOD_S)
+        if any(self._blocks.values()) and self._block_entry_count >= _LARGE_BLOCK_ENTRY_COUNT:
+            await asyncio.sleep(_POLL_PERIOD_S * self._get_time_scale())
+
+    def _get_time_scale(self) -> float:
+        return min(
+            max(1, self._block_entry_count / _MAX_UNSCALED_ENTRY_COUNT), MAX_POLL_WAIT_S / _POLL_WAIT_S
+        )
+
+
+def _count_entries(block: HeldBlock) -> int:
+    return (block.rows[1] - block.rows[0]) * (block.columns[1] - block.columns[0])
