@@ -17,6 +17,8 @@ import click
 from audit.checks import check_history
 from audit.cluster import FleetOptions
 from audit.failover import SCENARIOS, measure_failovers, run_failovers
+from audit.fleet.faults import DISTURBANCES, EVENTS
+from audit.fleet.run import run_fleet_audit
 from audit.history import Event, History, read_events
 from audit.load import Load, LoadOptions
 from audit.network import enter_namespaces
@@ -191,6 +193,40 @@ def run_failover(
     click.echo("\n".join(lines))
     print_verdict(events, None)
     sys.exit(not has_met_targets)
+
+
+@main.command("fleet")
+@add_load_options(session_count=2)
+@click.option("--collusion-threshold", default=1, type=_COUNT)
+@click.option("--faults", default=len(DISTURBANCES), type=_COUNT, help="How many faults to inject.")
+@click.option("--event", "events", multiple=True, type=click.Choice(EVENTS), help="Default: all.")
+@click.option(
+    "--disturbance", "disturbances", multiple=True, type=click.Choice(DISTURBANCES), help="Likewise."
+)
+@click.option("--time-limit-s", default=math.inf, help="Start no fault after this time.")
+def run_fleet(
+    options: LoadOptions,
+    output: Path | None,
+    collusion_threshold: int,
+    faults: int,
+    events: Sequence[str],
+    disturbances: Sequence[str],
+    time_limit_s: float,
+) -> None:
+    """Let `privmm fleet run` rent the workers, while its provider, its cluster and it fail under load."""
+    enter_namespaces()
+    directory = create_output_directory(output)
+    # The controller releases no worker of a fleet of this size while it has work.
+    fleet = FleetOptions(
+        math.ceil(1.25 * (2 * collusion_threshold + 1)), collusion_threshold, 1, None, "peers"
+    )
+    columns = (
+        [entry.name for entry in create_schedule(names, faults, (0, 0), options.seed)]
+        for names in (events or EVENTS, disturbances or DISTURBANCES)
+    )
+    schedule = list(zip(*columns, strict=True))
+    run_fleet_audit(directory, fleet, options, schedule, time.monotonic() + time_limit_s)
+    print_verdict(read_events([directory / HISTORY_FILE_NAME]), None)
 
 
 if __name__ == "__main__":

@@ -71,13 +71,13 @@ def run_audit(
             if not load.has_failed.is_set():
                 _record_final_copies(cluster, history, RecoveryMonitor(cluster, options.timeout_s))
         finally:
-            _record_logs(cluster.directory / LOG_DIRECTORY, history)
+            record_logs(cluster.directory / LOG_DIRECTORY, history)
     shutil.rmtree(cluster.directory / "workers")
     for node_directory in (cluster.directory / "coordinators").glob("*.snapshot"):
         shutil.rmtree(node_directory)
 
 
-def _record_logs(log_directory: Path, history: History) -> None:
+def record_logs(log_directory: Path, history: History) -> None:
     """The fleet hides a node that an exception has broken, so the replies alone do not show it."""
     for path in sorted(log_directory.glob("*.log")):
         text = path.read_text(errors="replace")

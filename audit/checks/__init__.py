@@ -6,6 +6,7 @@ from pathlib import Path
 from audit.checks.batches import check_batches
 from audit.checks.completion import check_completion
 from audit.checks.exclusions import check_exclusions
+from audit.checks.fleet import check_fleet
 from audit.checks.jobs import check_jobs
 from audit.checks.matrices import check_matrices
 from audit.checks.privacy import check_holders, check_peer_secrets, check_rollbacks, check_shares
@@ -24,6 +25,7 @@ def check_history(events: Sequence[Event], share_directory: Path | None) -> Repo
         check_batches,
         check_exclusions,
         check_rollback_users,
+        check_fleet,
     ):
         check(events, report)
     if share_directory and (starts := select_events(events, "load_start")):

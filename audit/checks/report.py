@@ -18,6 +18,13 @@ PROMISES = {
     "holders": "No sharing has more holders than max_holder_ratio times the fleet, or outlives a rollback.",
     "masked": "The shares of T workers are canonical, uniform and of full rank: no mask is reused.",
 }
+FLEET_PROMISES = {
+    "bounded": "No more machines run than --max-workers, and a provisioner gets no token beyond its limit.",
+    "owned": "The controller terminates only names that it has launched, and launches no foreign one.",
+    "one_key": "A token opens one join. A name has one point of its own, and its replaced keys are refused.",
+    "secret": "No token reaches a log or a command line, and a provisioner reads no data.",
+}
+"""Only a run with a fleet controller checks and prints these."""
 _MAX_PRINTED_COUNT = 5
 
 
@@ -34,7 +41,8 @@ class Report:
 
     def format_text(self) -> str:
         lines = [f"{name}: {value}" for name, value in self.figures.items()]
-        for promise, statement in PROMISES.items():
+        has_fleet = any(self.check_counts[promise] for promise in FLEET_PROMISES)
+        for promise, statement in (PROMISES | FLEET_PROMISES if has_fleet else PROMISES).items():
             messages = self.violations.get(promise, [])
             verdict = "VIOLATED" if messages else "held" if self.check_counts[promise] else "NOT CHECKED"
             counts = f"{len(messages)} of {self.check_counts[promise]} checks failed"
