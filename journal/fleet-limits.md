@@ -35,12 +35,17 @@ Simulated on one-core workers, 1,000 finish the night's first cohort in 308 s an
 Simulated with the trusted cores shared, at the rate that replaces 30% of the workers in a night: 115 jobs take 1,140 s, and 120 calm ones 898 s. That is about 1.3x, against a target of 1.15.
 The earlier 1.01x was of a night that one-core workers limited, with free trusted cores.
 
-Each newcomer is sent its shares alone, so the shards read the plaintext and build the masks again: the chunk reads exceed the shares. Untried: no wave of a dealt share until about 3% of the fleet lack it.
-That would save nine tenths of the reads, and leave 1.5% of the workers idle. Where the trusted side is the limit, a newcomer may not repay its 10 GB at all.
+In the real night, ten newcomers were sent all 40 Bs directly, 104 GB, while the workers were 35% busy. A dealt share now gets no further wave while a fifth of the fleet holds it and is idle.
+Two small simulated nights with saturated coordinators and 20% replaced went from 77 and 84 s to 74 and 80, with other changes in between. The full-size figure above is from before that rule.
+
+Otherwise each newcomer is sent its shares alone, so the shards read the plaintext and build the masks again: the chunk reads exceed the shares. Untried: no wave of a dealt share until about 3% of the fleet lack it.
+That would save nine tenths of the reads, and leave 1.5% of the workers idle.
 
 ## A coordinator that stutters
 
 The check's healthy run took 47 to 63 s. The planner collected its jobs, although all workers ran on the coordinators' machine: the model divided the roles' CPU time by all 32 cores, and made collecting 25% cheaper.
 On busy cores, 120 of those jobs took 59 s collected and 38 s direct. `auto` now uses no peer path on one machine, unless a probe finds a slow link.
+
+The whole check has not run since. On busy cores its two healthy runs took 36 and 47 s, and the first slowed case gave 0.88, which is within that noise. The last worst case is 0.71, against a target of 0.85.
 
 `scheduler/slow_links.py` stays. A cell that outlasts its peers could be moved to another shard instead, but one small job has no peers to compare with.

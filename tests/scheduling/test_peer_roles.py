@@ -6,7 +6,7 @@ from privmm.planning.paths import Paths
 from privmm.protocol.commands import OpenCell, SendSegment, Task
 from privmm.protocol.messages import PeerReport, ShareLost
 from privmm.scheduling import events
-from tests.scheduling.harness import RECOVERY_THRESHOLD, Harness
+from tests.scheduling.harness import RECOVERY_THRESHOLD, Harness, list_sharing_ids
 
 FORCED, DEALT, COLLECTED = Paths(True, True, True), Paths(is_dealt=True), Paths(is_collected=True)
 
@@ -109,6 +109,15 @@ def test_no_share_is_sent_to_a_worker_that_left_between_its_order_and_the_next_a
     harness.send_event(events.WorkerLeft(authors[0]))
     harness.advance()
     assert authors[0] not in harness.list_recipients("ja-0")
+
+
+@pytest.mark.parametrize(("stripe_count", "gets_shares"), [(1, False), (20, True)], ids=["idle", "busy"])
+def test_a_newcomer_gets_dealt_shares_only_while_their_holders_are_busy(stripe_count, gets_shares):
+    harness = Harness(held=list_sharing_ids("j", stripe_count), has_peer_port=True)
+    harness.add_job("j", stripe_count, reused="ab", paths=FORCED)
+    harness.add_worker("newcomer")
+    harness.advance()
+    assert bool(harness.list_ordered_shares("newcomer")) == gets_shares
 
 
 def test_a_spare_author_replaces_a_withdrawn_one():

@@ -5,6 +5,7 @@ import itertools
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
 from privmm.scheduling.policies import Policies
+from privmm.scheduling.queues import TaskQueues
 from privmm.scheduling.shares import ShareTracker
 from privmm.scheduling.state import Cell, Demand, Job, Share
 from privmm.scheduling.window import Window
@@ -12,7 +13,10 @@ from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
 
 class Prefetcher:
-    def __init__(self, fleet: Fleet, shares: ShareTracker, window: Window, policies: Policies) -> None:
+    def __init__(
+        self, fleet: Fleet, shares: ShareTracker, window: Window, queues: TaskQueues, policies: Policies
+    ) -> None:
+        self._queues = queues
         self._fleet, self._shares, self._window, self._policies = fleet, shares, window, policies
         self._waves: dict[Share, Job] = {}
         """The shares of the lookahead that go out in waves, in order of first use."""
@@ -109,7 +113,8 @@ class Prefetcher:
         fleet, shares = self._fleet, self._shares
         workers = fleet.usable - shares.paused - self._satisfied
         for share, job in self._waves.items():
-            if lacking := workers - share.holders.held_or_pending:
+            lacking = workers - share.holders.held_or_pending
+            if lacking and not self._has_idle_holders(share, job):
                 lacking &= self._get_wave_recipients(share)
                 # No wave waits for the link of a worker that is late or overdue.
                 counted = lacking - ((fleet.overdue | fleet.late) - shares.free_links)
@@ -120,6 +125,16 @@ class Prefetcher:
                 if not (workers := workers - (lacking - share.holders.held_or_pending)):
                     break
         return workers
+
+    def _has_idle_holders(self, share: Share, job: Job) -> bool:
+        """Whether a further wave of a dealt share would cost the shards time, and gain the workers none."""
+        fleet, margin = self._fleet, self._fleet.max_malicious_count
+        holders = (share.holders.held & fleet.usable) - fleet.overdue
+        return (
+            job.spec.paths.is_dealt
+            and len(holders & self._queues.idle) > 2 * margin
+            and fleet.count_points(holders) >= job.recovery_threshold + margin
+        )
 
     def _get_wave_recipients(self, share: Share) -> WorkerSet:
         """Return the workers that a later wave of `share` may include."""

@@ -43,7 +43,7 @@ class Scheduler:
         policies = create_policies(self.fleet, self._shares)
         self._tasks = TaskAssigner(self.fleet, self._shares, self._queues, policies, outbox)
         self._reviewer = PlanReviewer(self.fleet, self._shares, self._queues, self.window, policies, outbox)
-        self._prefetcher = Prefetcher(self.fleet, self._shares, self.window, policies)
+        self._prefetcher = Prefetcher(self.fleet, self._shares, self.window, self._queues, policies)
         self._handlers = EventHandlers(
             self.fleet,
             self._shares,
