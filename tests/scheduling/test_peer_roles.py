@@ -111,10 +111,14 @@ def test_no_share_is_sent_to_a_worker_that_left_between_its_order_and_the_next_a
     assert authors[0] not in harness.list_recipients("ja-0")
 
 
-@pytest.mark.parametrize(("stripe_count", "gets_shares"), [(1, False), (20, True)], ids=["idle", "busy"])
-def test_a_newcomer_gets_dealt_shares_only_while_their_holders_are_busy(stripe_count, gets_shares):
-    harness = Harness(held=list_sharing_ids("j", stripe_count), has_peer_port=True)
-    harness.add_job("j", stripe_count, reused="ab", paths=FORCED)
+@pytest.mark.parametrize(
+    ("shard_memory_bytes", "gets_shares"), [(1 << 20, False), (1 << 30, True)], ids=["idle", "busy"]
+)
+def test_a_newcomer_gets_dealt_shares_only_while_their_holders_are_busy(shard_memory_bytes, gets_shares):
+    harness = Harness(
+        shard_memory_bytes=shard_memory_bytes, held=list_sharing_ids("j", 20), has_peer_port=True
+    )
+    harness.add_job("j", 20, reused="ab", paths=FORCED)
     harness.add_worker("newcomer")
     harness.advance()
     assert bool(harness.list_ordered_shares("newcomer")) == gets_shares
