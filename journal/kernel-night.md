@@ -127,7 +127,15 @@ planner estimates, transport included.
 
 ## `result_bits=35`
 
-`docs/kernel.md` has the figures. On Zen 5, shares and pieces each fell by a quarter. On Zen 3 the planner chose another code
+`python -m benchmarks.result_bits` runs 2 x 8 jobs of 8,000 x 20,000 x 1,000 on 20 local workers, with and without the option.
+
+| saving, in each of three runs | the idle Zen 3, 32 cores | the shared Zen 5, 4 cores |
+|---|---|---|
+| bytes of shares and pieces | 27%, 27%, 27% | 25%, 25%, 25% |
+| workers' CPU time | 38%, 22%, 24% | 18%, 27%, 28% |
+| elapsed time | 34%, 21%, 22% | 17%, 24%, 26% |
+
+On Zen 5, shares and pieces each fell by a quarter. On Zen 3 the planner chose another code
 for three primes, with 44% fewer bytes of shares and 50% more of pieces. Workers' CPU time fell by more than 20% in five of six
 pairs; the 18% and the 38% were each the first pair on its machine. The full-size night was not run with the option. For it,
 the planner estimates 25% less of both: 21.7 GB a job in place of 29.0.
