@@ -39,7 +39,7 @@ tasks go to any idle worker.
 
 ## The result
 
-On seven other batches, in six runs with no refitting, 39 of 42 times and all bytes were within 30%; docs/cli.md has the ranges. One
+On seven other batches, in six runs with no refitting, 39 of 42 times and all bytes were within 30%; the last section has the ranges. One
 miss was the first batch on a new virtual machine (-45%; then -8% and -10%). Two were on 100 workers (-37%). On three pinned cores of a busy
 machine with 10 workers, the estimate was 8% low to 59% high.
 

@@ -82,7 +82,7 @@ With `peers`, a shrinking set of dealers once gave one slice, so each dealer got
 
 Twelve jobs on 300 workers of one machine took 40.6 and 43.6 s, alternated with the release's 47.7 and 31.9 (real). Both chose the same code and the direct path.
 
-docs/scheduling.md has the simulated nights. 1,000 workers are 1.9x as fast as 300 by the last cohort's rate, and 2.3x by that of the last third of the jobs. Neither night was simulated to its end.
+[simulator.md](simulator.md#simulated-nights-and-earlier-ratios) has the simulated nights. 1,000 workers are 1.9x as fast as 300 by the last cohort's rate, and 2.3x by that of the last third of the jobs. Neither night was simulated to its end.
 The two complete nights of 300 workers predate the last change of the pads' price, which made such workers only deal.
 The hostile runs of both peer paths predate the random choice of collectors, and those of the thin uplink had few holders.
 With eight remote clients of 150 MB/s, 1,000 workers were only 1.6x as fast.
