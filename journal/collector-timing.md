@@ -28,7 +28,7 @@ A threshold can always be approached from below, so the timeout no longer has to
 
 ## Results
 
-Simulated seconds, one seed, with a slowed half and a tenth from the fast half that knows each deadline (`python -m benchmarks.hostile_fleet.timely_collectors` is the last two columns' like).
+Simulated seconds, one seed, with a slowed half and a tenth from the fast half that knows each deadline (`python -m benchmarks.hostile_fleet.timely_collectors` has the attack of the last column).
 
 | batch | healthy | results just in time: before, after | and hashes: before | after |
 |---|---|---|---|---|
@@ -40,8 +40,21 @@ Simulated seconds, one seed, with a slowed half and a tenth from the fast half t
 The coordinators limit all of these, so the slowed half alone costs under 1.1x. The last batch misses promise 5, since each liar can use the 3 s once.
 By itself, taking push samples from the first collector cut that batch from 15 s to 4.9, without a slowed half.
 
+### On processes
+
+`thin_uplink.py --workers 30 --inner 330 --megabits-per-second 120 --behavior NAME` with `auto`, one run each, on five cores that other work shared (load 65 to 140).
+The processors limited these runs, so they show exact products and no honest exclusion, but **do not establish promise 5**.
+
+| healthy, first and last | `slow_collector` | `bad_dealer` | `bad_collector` | `staggered` | `false_accuser` | `silent_peer` |
+|---|---|---|---|---|---|---|
+| 92, 89 s | 88 | 104 | 111 | 112 | 118 | **231** |
+
+The cause of 2.6x with `silent_peer` is not traced. Seven clusters of 50 workers at once overloaded another 32-core machine, before and after this change, and gave no usable time.
+
 ## Wrong guesses
 
+- "Unfinished replies are fair samples." A reviewing model showed that new requests, at 0 s a byte, collapsed the median and made steady senders late. They now only raise it.
+  The tables above predate that fix.
 - My first runs had no slowed half: the fleet builder ignores it for the behavior `honest`. The unbounded case appeared only with it.
 - I deleted the audit's search for a single wrong part, to save 25 lines. A test then fetched 11 parts where it allows 4, so the search stays.
 

@@ -223,9 +223,19 @@ def test_the_slow_collectors_of_many_cells_are_no_sign_of_congestion():
     timing = CollectorTiming()
     for index in range(32):
         timing.add_reply(str(index), reply := Reply(0.0, deque([10**6])))
-        if index % 4:
+        if index % 2:
             reply.received_bytes, reply.ended_at = reply.expected_sizes.pop(), 0.01
     assert timing.get_usual_s(10**6, 1000.0) == pytest.approx(0.01)
+
+
+def test_new_requests_do_not_shorten_the_timeout_of_a_reply_in_transit():
+    timing = CollectorTiming()
+    for index in range(4):
+        timing.add_reply(str(index), reply := Reply(0.0, deque([10**6] * 20), received_bytes=10**7))
+    deadline = timing.get_reply_deadline(reply, 5.0)
+    for index in range(4, 12):
+        timing.add_reply(str(index), Reply(5.0, deque([10**6] * 30)))
+    assert timing.get_reply_deadline(reply, 5.0) == deadline > 5
 
 
 def test_a_collector_that_reports_its_parts_late_lengthens_no_timeout_and_is_charged():

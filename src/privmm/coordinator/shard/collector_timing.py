@@ -40,6 +40,11 @@ class Reply:
         return self.received_bytes + (self.expected_sizes[0] if self.expected_sizes else 0)
 
 
+def _get_median_s_per_byte(replies: list[Reply], now: float) -> float:
+    samples = [(min(now, reply.ended_at) - reply.started_at) / reply.due_bytes for reply in replies]
+    return min(statistics.median_low(samples or [0.0]), _MAX_S_PER_BYTE * (len(samples) / _SAMPLE_COUNT) ** 2)
+
+
 class CollectorTiming:
     """Every statistic has one sample for each worker's name, so that no tenth of the workers can set it."""
 
@@ -57,14 +62,15 @@ class CollectorTiming:
             del self._replies[next(iter(self._replies))]
 
     def get_usual_s(self, size_bytes: int, now: float) -> float:
-        """Return the time of `size_bytes` at the median rate of the last replies, finished or not."""
-        samples = [
-            (min(now, reply.ended_at) - reply.started_at) / reply.due_bytes
-            for reply in self._replies.values()
-            if 4 * reply.size_bytes >= min(size_bytes, _FRAME_BYTES)
+        """Return the time of `size_bytes` at the median rate of the last replies, finished or not.
+
+        The age of a reply without a payload is only a lower bound, so it never lowers the median.
+        """
+        replies = [
+            item for item in self._replies.values() if 4 * item.size_bytes >= min(size_bytes, _FRAME_BYTES)
         ]
-        max_s_per_byte = _MAX_S_PER_BYTE * (len(samples) / _SAMPLE_COUNT) ** 2
-        return size_bytes * min(statistics.median_low(samples or [0.0]), max_s_per_byte)
+        started = [reply for reply in replies if reply.received_bytes]
+        return size_bytes * max(_get_median_s_per_byte(replies, now), _get_median_s_per_byte(started, now))
 
     def get_reply_deadline(self, reply: Reply, now: float) -> float:
         """Return when the next payload of `reply` is due."""
