@@ -65,6 +65,7 @@ These entries describe the state at 0.3.3.
 
 ## Wrong answers
 
+- [virtual_dataset_own_limit](virtual_dataset_own_limit.md)
 - [export_accepts_rbf_kernel](export_accepts_rbf_kernel.md)
 - [upload_reused_buffer](upload_reused_buffer.md)
 - [export_misses_tuned_imputer](export_misses_tuned_imputer.md)
