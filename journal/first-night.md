@@ -1,6 +1,6 @@
 # The first whole night
 
-400 jobs of 200,000 x 20,000 x 4,000 ran once, on commit 44b5884, in 77.8 minutes. [The manual](../docs/performance.md#the-night) has the
+400 jobs of 200,000 x 20,000 x 4,000 ran once, on commit 44b5884, in 77.8 minutes. It had one-core workers and 16 more cores for clients, and moved 30.7 GB and took 81 coordinator CPU-seconds a job. BLAS needed 130 minutes on its cores. The manual of 0.3.3 has the
 machines, the figures and the plot. This entry has what happened, and what it says about the next step.
 
 The build had the probe and K = 45 ([link-rates.md](link-rates.md)), lever 3, running ahead and a window of two cohorts. It logged the

@@ -11,7 +11,7 @@ I had meant this cluster for a trial. After a run from files to files had lost n
 ## Departures from the defaults
 
 - **The window was two cohorts, not three.** The chunks were on another disk than the data directory, whose 8 GiB the batch took for the free space. I had met it before, and forgot.
-- Raw TCP ran first, and a kilobyte every 15 s kept [its tunnels](link-roofline.md) open. They carry about 10% more than those that our handshakes open.
+- Raw TCP ran first, and a kilobyte every 15 s kept its tunnels open. They carry about 10% more than those that our handshakes open.
 - For 102 s from minute 6, the send window allowed 8 ms of delay in place of 40. It gained nothing.
 - The power cut dropped the unsynced writes of the metadata store's directory, and not those of the chunks.
 

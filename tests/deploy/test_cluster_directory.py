@@ -84,7 +84,7 @@ def test_enrollments_fsync_every_file_and_directory_of_a_node(tmp_path, monkeypa
         assert not list_unsynchronized_paths(tmp_path / name)
 
 
-@pytest.mark.parametrize(("error_number", "exit_code"), [(errno.EINVAL, 0), (errno.EIO, 1)])
+@pytest.mark.parametrize(("error_number", "exit_code"), [(errno.EINVAL, 0), (errno.EIO, 75)])
 def test_enrollment_ignores_an_unsupported_directory_fsync_but_not_a_failed_one(
     run_cli, tmp_path, monkeypatch, error_number, exit_code
 ):

@@ -50,8 +50,13 @@ async def test_idle_connection_stays_open_until_its_peer_stops_sending(connectio
     await wait_until_async(lambda: not connection.is_open)
 
 
-async def test_bytes_that_wait_in_the_kernel_are_no_silence(connections):
+async def test_bytes_that_wait_in_the_kernel_are_no_silence(connections, monkeypatch):
     connection, _ = connections
+    # Both ends share this process, so a pause of it must not reach the timeout: the peer would be silent too.
+    monkeypatch.setattr(keepalive, "RECEIVE_TIMEOUT_S", 600.0)
     connection.transport.pause_reading()
-    await asyncio.sleep(1.2 * keepalive.RECEIVE_TIMEOUT_S)
+    connection.received_at -= 1.2 * keepalive.RECEIVE_TIMEOUT_S
+    timer = connection._keepalive_timer
+    await wait_until_async(lambda: connection._keepalive_timer is not timer)
+    await asyncio.sleep(2 * keepalive.KEEPALIVE_INTERVAL_S)
     assert connection.is_open

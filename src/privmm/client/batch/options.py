@@ -28,13 +28,18 @@ class BatchProduct(NamedTuple):
     job: Job
 
 
-class BatchProgress(NamedTuple):
+class _ProgressFields(NamedTuple):
     finished_count: int
     missing_count: int
     """The products that were not complete when the run started."""
     product_count: int
     outcome: str
     """Describes the product that has just finished. Empty before the first."""
+
+
+class BatchProgress(_ProgressFields):
+    """Unpacks to those four fields."""
+
     remaining_s: float | None = None
     """The cluster's estimate for the batch's running parts."""
 

@@ -247,4 +247,6 @@ class _Run:
     def _report_progress(self, outcome: str, remaining_s: float | None = None) -> None:
         if self._plan.options.progress is not None:
             counts = (self._finished_count, len(self.missing), len(self._plan.products))
-            self._plan.options.progress(BatchProgress(*counts, outcome, remaining_s))
+            progress = BatchProgress(*counts, outcome)
+            progress.remaining_s = remaining_s
+            self._plan.options.progress(progress)
