@@ -21,7 +21,7 @@ Models ran all of it. The plan was (30, 1, 2), dealt and collected, for every jo
 | 17 to 22 | **Locality is lost entirely.** The slow machine's part gets a job in 130 s, at which the night would have taken over two hours, more than the budget. |
 | 22.0 | **I load a fix into the standby schedulers**, by killing them. |
 | 22.6 | The leader and its part lose power and their network. Another leads after 14 s, and a script has restarted both after 47 s. The part uploads nothing again. |
-| 28 to 30 | Ten workers are destroyed, and ten new ones start. Each is sent the Bs directly. |
+| 28 to 30 | Ten workers are destroyed, and traffic halves for a minute; I did not trace that. Ten new ones start, and get their shares directly. |
 | 35 to 55 | A job takes 5.6 s, and most products cross no link. |
 
 | minutes | jobs | s a job | GB in, out | shards | tunnel and kernel | clients | etcd, main and scheduler | stolen | idle |
