@@ -61,6 +61,7 @@ revocation precedes the termination. "Listed, with a revoked key of mine" means 
 released 5 of 12 machines after 51 s of a paused client, but later changed between 7 and 12 every 50 s. The target is now 50%, and the delay of a release doubles
 whenever one is undone. In the model of `test_controller_state.py` that bounds the releases to 7 an hour. In a second real run, the fleet fell from 12 to 4 after 55 s of a paused client,
 was back at 12 83 s after the client resumed, and was released once more in the next 330 s. Workers and coordinators shared three cores, so that bottleneck is ambiguous.
+My limit of 560 s ended that run before its batch, so only the first run's 96 products were checked.
 
 ## Three nights
 
@@ -75,9 +76,12 @@ machines is killed once all have joined. Night 2 also kills the controller, and 
 | Once 90% have joined, or none for 5 s | 1 | 23 | 41 | 67 | 90 | 28.1 | (9, 2, 1) |
 | | 2 | 19 | 30 | 68 | 90 | 28.7 | (9, 2, 1) |
 | | 3 | 24 | 48 | 117 | 139 | 33.4 | (4, 2, 1) |
+| The same, after the audit's fixes | 1 | 23 | 38 | 60 | 83 | 27.7 | not logged |
+| | 2 | 20 | 30 | 68 | 91 | 28.2 | |
+| | 3 | 27 | 55 | 78 | 100 | 28.3 | |
 
 Every product was exact. Each run made 133 launches a night under the same 100 names and points, never had over 100 machines, and ended with no live key.
-In the last night the plan was made for the 67 survivors, and the controller later released 56 workers because the two remaining coordinators were the bottleneck.
+In the second run's last night the plan was made for the 67 survivors, and the controller later released 56 workers because the two remaining coordinators were the bottleneck.
 
 A first run, with 32 products and an earlier planner, took 189 s in each of two nights, and my own limit of 700 s for the run ended the third, at 14 products.
 I did not log its plans. A repetition of its first 35 s showed (1, 1, 1) plans with 78 stripes, so the early code is the likely cause, but that is not proven.
