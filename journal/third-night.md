@@ -56,3 +56,15 @@ while the trusted cores were 87% busy. So both sides are near their limit at 5.6
 2. **A slow machine's segments and cells** are not taken over.
 3. **Pads** are 31% of a shard afterwards, in proportion to R / KL.
 4. Shorter segments of B, fewer spare dealers, no shares for idle newcomers and fewer polls were written after this commit. They have not run on real machines.
+
+## What the tuning cost elsewhere
+
+Three alternated runs on an idle machine, before the tuning (8a5e82ff) and after it (e1bfd162). The first pair met a busy host.
+
+| | before | after |
+|---|---|---|
+| Thin uplink, seconds | 69, 55, 53 | 70, 60, 61 |
+| Its bytes in + out, for each product byte | 1.08 + 0.47 | 1.21 to 1.29 + 0.53 |
+| Tiny jobs, p50 in ms | 142, 107, 87 | 146, 93, 81 |
+
+So the thin uplink lost about a tenth, and I have not traced it. The limit on R for collected codes may explain the bytes out, and the collectors' new timing those in.

@@ -1,6 +1,5 @@
 """Deadlines of workers' connections, against a peer whose kernel acknowledges data, as a proxy's does."""
 
-import asyncio
 import socket
 import time
 from unittest.mock import Mock
@@ -53,10 +52,16 @@ async def test_idle_connection_stays_open_until_its_peer_stops_sending(connectio
 async def test_bytes_that_wait_in_the_kernel_are_no_silence(connections, monkeypatch):
     connection, _ = connections
     # Both ends share this process, so a pause of it must not reach the timeout: the peer would be silent too.
-    monkeypatch.setattr(keepalive, "RECEIVE_TIMEOUT_S", 600.0)
+    monkeypatch.setattr(keepalive, "RECEIVE_TIMEOUT_S", 15.0)
     connection.transport.pause_reading()
     connection.received_at -= 1.2 * keepalive.RECEIVE_TIMEOUT_S
     timer = connection._keepalive_timer
     await wait_until_async(lambda: connection._keepalive_timer is not timer)
-    await asyncio.sleep(2 * keepalive.KEEPALIVE_INTERVAL_S)
+    started_at = time.monotonic()
+
+    def has_received_unread_bytes():
+        age_s = connection._read_tcp_info(keepalive._TCP_INFO_LAST_DATA)[0] / 1e3
+        return time.monotonic() - age_s > started_at + 0.5
+
+    await wait_until_async(lambda: not connection.is_open or has_received_unread_bytes())
     assert connection.is_open
