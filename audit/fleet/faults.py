@@ -90,7 +90,7 @@ class FleetFaults:
         target, action = disturbance.split(":")
         with contextlib.ExitStack() as stack:
             if target == "leader":
-                stack.callback(self._monitor.wait_for_recovery if self._provider.machines else lambda: None)
+                stack.callback(self._wait_for_replication)
                 stack.enter_context(OUTAGES[action](self._cluster, self._monitor.find_leader()))
             elif action == "kill_controller":
                 stack.enter_context(
@@ -105,6 +105,12 @@ class FleetFaults:
                 else:
                     stack.enter_context(self._replace_controller(is_paused=action == "pause_and_replace"))
             time.sleep(_DISTURBANCE_DURATION_S)
+
+    def _wait_for_replication(self) -> None:
+        """An idle cluster has no worker, so the caller checks the workers' connections after the fault."""
+        self._monitor.wait_until(
+            lambda: self._monitor.client.get_cluster_status().replication.is_healthy, "healthy replication"
+        )
 
     def _restart_controller(self) -> None:
         with self._controller_lock:
