@@ -40,6 +40,8 @@ class AuditCluster:
         self.directory = directory
         self.profile_path = get_profile_path(directory)
         self.coordinators: list[CoordinatorNode] = []
+        self.is_restored = False
+        """Whether a backup was restored, so that an old disk may be that of another metadata store."""
         self._resources = contextlib.ExitStack()
         self._supervisors: dict[str, Supervisor] = {}
         names = [f"coordinator-{index}" for index in range(_COORDINATOR_COUNT)]
@@ -96,6 +98,11 @@ class AuditCluster:
         run_command("umount", coordinator.directory)
         self.deployment.remove_coordinator(coordinator.name)
         self._write_configs()
+
+    def release_preserved_chunks(self) -> None:
+        """Take the manual's step for the chunks of another store, which are neither retired nor trimmed."""
+        for node in self.coordinators if self.is_restored else ():
+            (node.directory / "data/chunks/state/preserved.txt").unlink(missing_ok=True)
 
     def _write_configs(self) -> None:
         for node in (*self.coordinators, *self.workers, *self.spare_workers):

@@ -172,6 +172,7 @@ class Fault:
     def replace_coordinator(self) -> None:
         """Add a coordinator. Then retire an old one if the new one hosts etcd, and otherwise the new one."""
         hosts_etcd = self.details["hosts_etcd"] = self._random.random() < 0.7
+        self._cluster.release_preserved_chunks()
         added = self._cluster.add_coordinator(hosts_etcd)
         self._monitor.wait_for_recovery()
         self._retire_node(self._node if hosts_etcd else added)

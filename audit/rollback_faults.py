@@ -99,6 +99,7 @@ class RollbackFault(CompoundFault):
                     self._replace_disks(self._cluster.coordinators, is_empty=True)
                     self._monitor.wait_for_recovery()
                     self._monitor.client.restore_backup(backup_directory)
+                    self._cluster.is_restored = True
                 paths = sorted(output_directory.glob("*.npy"))
                 for path in self._random.sample(paths, self._random.randint(1, len(paths))):
                     path.unlink()

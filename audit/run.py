@@ -174,6 +174,7 @@ def _record_final_copies(cluster: AuditCluster, history: History, monitor: Recov
         event.reply = _count_matrix_copies(cluster, monitor)
         return set(event.reply.values()) <= {2}
 
+    cluster.release_preserved_chunks()
     with history.record_call("copies", required_count=2, max_count=2) as event:
         monitor.wait_until(have_two_copies, "two copies of each matrix")
 
