@@ -1,5 +1,48 @@
 # The audits
 
+## The fleet controller, and the faster result path
+
+A model that wrote none of the product read the changes since `8a5e82ff`, added `python -m audit fleet`, and ran both audits with `peers`.
+Two runs at a time shared four cores, at a load average of 12 to 600, so no time here measures the product.
+
+| commit | audit | seed | workers | products | faults | violations |
+|---|---|---|---|---|---|---|
+| `3a76be2d` | main | 31 | 12 | 1,583 | 21 | none |
+| `86b4847d` | main | 32 | 10 | 1,285 | 33 | none |
+| `63c2640e` | main | 33 | 10 | 1,601 | 40 | `complete`, in the last fault: 8 |
+| the same, with 8 corrected | main | 5, chosen for the order of 8 | 10 | 111 | 3 | none |
+| before the fix of 4 | fleet | 1 | 4 | 528 | 5 | `owned`, and the run did not finish: 4 |
+| before the fix of 4 | fleet | 2 | 4 | 303 | 6 | none |
+| after it | fleet | 1 | 4 | 452 | 9 | `complete`: 7 |
+| `e1bfd162`, with 7 corrected | fleet | 1 | 4 | 1,015 | 15 | none |
+
+Runs stopped at their time limit or first violation. I ended one more, of the fleet, after its first fault, to move to newer code.
+No run delivered a wrong product or lost data. The goal of 500 faults, 100 of them on 300 workers, is not met.
+
+Bugs of the product, all fixed. Only 4 came from a run: reading found the others.
+
+1. **A wrong product.** `privmm_version` entered an input's key without its name. Models that all declared "1" gave equal packs, so a resumed batch with one model swapped delivered the old model's scores.
+2. Reinstating a replaced liar put a provisioner over its limit, and it then got no token for any name.
+3. At the limit, a name whose launch had failed twice waited while every spare name was refused in turn.
+4. While `--list` printed nothing, the controller took the name of a foreign machine as a spare, and then ran `--terminate` on it.
+5. A renewal that met a revocation could end the controller. The manual wrongly said that a limit of T prevents T + 1 identities: an excluded name makes room.
+6. New replies counted as the fastest collectors. Once they were half of the samples, every steady collector was late. This was shown on the bare state only.
+
+Bugs of the audit:
+
+7. After a leader's outage it waited for workers, which the controller had rightly released. It now waits for replication there, and for the workers once the load has resumed.
+8. After `restore_backup`, an old disk held another store's chunks, so its coordinator refused retirement, as the manual says. The audit now takes the manual's step, only after a restore.
+   Another model checked that change. The three faults passed in that order, with chunks preserved. The run of 40 was not repeated.
+
+What held:
+
+- Pads equal an independent NumPy and AES-CTR reference for six primes and twelve lengths, with and without AVX-512. Share files round-trip on three threads.
+- Three parts got exact products from one cohort whose copies differed, was scaled, reused its buffer, or was in Fortran order.
+- I suspected that a shared frame of an older plan could pass its checksum. It cannot: each block's chunk IDs have 80 new random bits. That, the dealing's queue, the smaller number of spare dealers and the retry fence were only read.
+- Of the rewritten tests, two were weaker, and both are strict again. One had a quarter of its collectors slow, not half. The keepalive test passed with the kernel's timestamp in the wrong unit. The fuzzer's change in `8a5e82ff` loses nothing.
+
+No test runs the fleet audit on processes, because one fault took 170 CPU-seconds. `tests/audit/test_fleet_checks.py` tests its checker.
+
 ## Dealers and collectors
 
 A model that wrote none of the product listed [the promises](../audit/promises.md), added eight kinds of faults among workers, and ran the audit.
