@@ -120,7 +120,11 @@ class WorkerConfig(Config, kw_only=True, frozen=True):
     thread_count: Positive | None = None
     """The cores that one task uses. None is all that the process's affinity and cgroup allow."""
     peer_port: Annotated[int, msgspec.Meta(ge=0, le=65535)] | None = None
-    """Where other workers connect, so that this one can deal and collect. 0 is any free port."""
+    """Where other workers connect, so that this one can deal and collect. 0 is any free port.
+
+    It is off by default because it opens a port. Set it where the coordinators limit a batch: dealing made
+    one 1.3x as fast. See journal/peer-paths-trial.md.
+    """
     peer_host: str | None = None
     """Where they reach `peer_port`. None is the address from which this worker reaches the coordinators."""
 
