@@ -69,6 +69,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 ## Users and operators
 
 - [The client API](api.md)
+- [Switches that are off by default](switches.md)
 - [Reading and writing matrix files](formats.md)
 - [Tables that are directories, two thread races, and remote files on fsspec](tables.md)
 - [Labels: refuse a pair without common names, in place of searching its values](labels.md)

@@ -77,7 +77,11 @@ class Policy(msgspec.Struct, kw_only=True, frozen=True):
 
     collusion_threshold: CollusionThreshold
     entropy_device: str | None = None
-    """The absolute path of a device that masks are read from, in place of AES-256-CTR key streams."""
+    """The absolute path of a device that masks are read from, in place of AES-256-CTR key streams.
+
+    Set it if secrecy must not rest on a cipher. It is off by default because the masks are then stored (82%
+    more disk), cost 5 times the CPU time, and rule out collecting. See journal/verification.md.
+    """
     max_holder_ratio: HolderRatio = DEFAULT_MAX_HOLDER_RATIO
     """A sharing has at most this many times its planned fleet as holders. 1 admits no newcomer."""
 
@@ -88,6 +92,7 @@ class CoordinatorConfig(Config, kw_only=True, frozen=True):
     name: str
     endpoint: Endpoint
     bind_host: str = "127.0.0.1"
+    """Loopback, so that no port is exposed by accident. Set it to serve other machines."""
     data_directory: Path
     collusion_threshold: CollusionThreshold
     shard_count: Positive = 1
@@ -114,7 +119,7 @@ class WorkerConfig(Config, kw_only=True, frozen=True):
     """Initial addresses. The worker learns all other shards from any that it reaches."""
     cache_directory: Path
     memory_bytes: Positive | None = None
-    """Budget for shares in memory. None is 80% of the machine's, less 512 MiB."""
+    """Budget for shares in memory. None is 74% of the machine's memory above 512 MiB."""
     disk_bytes: NonNegative | None = None
     """Budget for shares in `cache_directory`. None is 80% of its free space."""
     thread_count: Positive | None = None
@@ -122,8 +127,8 @@ class WorkerConfig(Config, kw_only=True, frozen=True):
     peer_port: Annotated[int, msgspec.Meta(ge=0, le=65535)] | None = None
     """Where other workers connect, so that this one can deal and collect. 0 is any free port.
 
-    It is off by default because it opens a port. Set it where the coordinators limit a batch: dealing made
-    one 1.3x as fast. See journal/peer-paths-trial.md.
+    It is off by default because it opens a port. Set it where the coordinators or their uplink limit a batch:
+    the gain is 1.3x and over 3x respectively. See journal/peer-paths-trial.md and journal/path-choice.md.
     """
     peer_host: str | None = None
     """Where they reach `peer_port`. None is the address from which this worker reaches the coordinators."""

@@ -125,6 +125,8 @@ def renew_credentials(paths: tuple[Path, ...], lifetime_days: float | None, dire
 @group.command("revoke")
 @click.argument("role", type=click.Choice(["worker", "client", "coordinator"]))
 @click.argument("name")
+# --force cuts off a compromised coordinator without waiting for repair. It is off because it can lose data:
+# use it only if the coordinator must go at once. See journal/bugs/revocation_strands_last_copies.md.
 @click.option("--force", is_flag=True, help="Revoke a coordinator even if data or the quorum would be lost.")
 @pass_target
 def revoke_credential(target: Target, role: str, name: str, force: bool) -> None:

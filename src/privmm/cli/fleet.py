@@ -137,6 +137,8 @@ def _read_names(file: BinaryIO) -> set[str]:
 @click.command("reconcile")
 @click.argument("file", type=click.File("rb"))
 @_renewal_option
+# These two revoke running workers. They are off because a truncated list would then end the fleet: use them
+# to shrink or end it on purpose. See journal/enrollment.md.
 @click.option("--allow-empty", is_flag=True, help="Accept an empty list, which revokes every worker.")
 @click.option("--allow-connected", is_flag=True, help="Accept a list that omits many connected workers.")
 @click.option(

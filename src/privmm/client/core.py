@@ -168,9 +168,12 @@ class CoreClient(ClusterOperations):
 
         Args:
             name: Defaults to the matrix's random ID. An existing name is refused unless `overwrite` is set.
-            value_bits: A public, enforced bound, sign included. The default is the dtype's.
+            value_bits: A public, enforced bound, sign included. The default is the dtype's, because a bound
+                from the values would reveal them. Set it if you know one: 16 bits need 4 primes, not 6, which
+                saves a third of all work. See journal/switches.md.
             fractional_bits: Round to multiples of 2**-fractional_bits, ties to even.
-            public: Let workers see this matrix.
+            public: Let workers see this matrix, which saves 38% of the traffic. It is off because it gives up
+                privacy: set it only for a published model. See journal/verification.md.
             ttl_s: The cluster deletes the matrix this long after the upload.
             progress: True for a bar, or a callback that gets the stored and total row counts.
         """
@@ -206,13 +209,18 @@ class CoreClient(ClusterOperations):
 
         The same `job_id` and inputs return the existing job. With `result_ttl_s`, the job and its
         product are deleted that long after it ends. `expected_use_counts` says how many jobs of this and
-        later calls use a matrix, so that the planner spreads the cost of its shares over all of them.
+        later calls use a matrix, so that the planner spreads the cost of its shares over all of them. Only
+        the caller knows later calls: set it if you submit a grid in several. See journal/switches.md.
 
         `tolerance` is the largest error that rounding the inputs may cause in an entry. A job whose proven
         bound is larger is refused. The default is 0.1% of the entry, or of its column's spread.
-        `result_bits` is a public bound on the product's integers, sign included, which can save primes.
-        A job whose product passes it fails.
-        `match_by_position` accepts a table `b` whose row IDs hold none of the column names of `a`.
+
+        `result_bits` is a public bound on the product's integers, sign included. 35 bits save int16 inputs a
+        quarter of the bytes and time. It is off because a job whose product passes it fails: set it if the
+        model bounds its scores. See journal/kernel-night.md.
+
+        `match_by_position` accepts a table `b` whose row IDs hold none of the column names of `a`. It is off
+        because another order gives wrong scores: set it if you know the order. See journal/labels.md.
         """
         return self.submit_grid([a], [b], job_ids=None if job_id is None else [job_id], **options)[0]
 

@@ -40,7 +40,11 @@ class ClusterOperations:
         return self._connection.request("GET", create_path("policy"), ClusterPolicy)
 
     def set_policy(self, *, allow_weaker: bool = False, **changes: Any) -> ClusterPolicy:
-        """Change fields of the policy, and delete weaker sharings. A weaker value needs `allow_weaker`."""
+        """Change fields of the policy, and delete weaker sharings.
+
+        A weaker value, such as a lower T for faster jobs, needs `allow_weaker`. It is off so that a mistake
+        cannot lower privacy: set it for a deliberate change. See journal/switches.md.
+        """
         try:
             body = msgspec.convert(changes | {"allow_weaker": allow_weaker}, PolicyChange)
         except msgspec.ValidationError as error:

@@ -5,7 +5,11 @@ from fractions import Fraction
 from typing import Literal, NamedTuple
 
 DataPath = Literal["auto", "direct", "peers", "dealt", "collected"]
-"""The policy. With `auto` the planner chooses. Each other value names one of FIXED_PATHS."""
+"""The policy. With `auto` the planner chooses. Each other value names one of FIXED_PATHS.
+
+Force one only to compare paths, or `direct` to avoid traffic between workers. A fixed choice can lose:
+over 3x for `direct` behind a thin uplink, and 17x for `peers` on a small job. See journal/path-choice.md.
+"""
 
 MALICIOUS_FRACTION = Fraction(1, 10)
 """Promise 5 holds while at most this fraction of the workers is malicious."""

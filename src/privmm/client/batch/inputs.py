@@ -131,7 +131,11 @@ class Input(Factor):
         return options
 
     def _get_version(self) -> object:
-        """A source's name and `privmm_version` identify its content, as an object's path and version do."""
+        """A source's name and `privmm_version` identify its content, as an object's path and version do.
+
+        That saves two hashes of 1.8 CPU-seconds a GB. A stale version gives stale scores, so declare one only
+        if it changes with the values. See journal/batch-start-and-resumption.md.
+        """
         if isinstance(self.source, Matrix):
             return self.source.id
         version = getattr(self.source, "privmm_version", None)

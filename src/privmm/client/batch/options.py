@@ -60,7 +60,8 @@ class BatchOptions(OutputOptions):
             They count as succeeded, and this run adopts the jobs and matrices that the last run left.
         name: Shown in listings. The parts of a batch must agree on it.
         batch_id: The batch that this run starts, joins or repeats. The default is stored with the outputs.
-        force_takeover: Take over from an earlier run even if its pending writes cannot be aborted.
+        force_takeover: Take over from an earlier run even if its pending writes cannot be aborted. It is off
+            because those could replace outputs: set it once that run is dead. See journal/run-identity.md.
         window: The groups of left factors that are on the cluster at once. None follows the disks.
         result_space: The limit in bytes on products that the cluster stores and does not stream.
         client_memory: The limit in bytes on this process's memory.

@@ -34,7 +34,8 @@ class ReadOptions(TypedDict, total=False):
             or a text file with one name a line. False reads none from a container.
         row_ids: The same for the rows (arrays and containers).
         partition_columns: The keys of key=value directories that are read as columns of values.
-        allow_duplicate_ids: Whether a row ID may occur in two files of a directory.
+        allow_duplicate_ids: Whether a row ID may repeat. It is off because a repeat reveals a stale part
+            file: set it for several rows of one patient. See journal/tables.md.
         fill_missing: The number that replaces each missing value, or one for each column name: a mapping,
             "NAME=VALUE,NAME=VALUE", or the path of a table.
         raw_values: Whether to read the stored numbers, whatever scale or missing value the file declares,
@@ -42,6 +43,9 @@ class ReadOptions(TypedDict, total=False):
         row_count: The number of rows that the matrix must have.
         sha256: The hexadecimal SHA-256 digest that the file must have.
         require_all_chunks: Whether an absent chunk is an error instead of the fill value (HDF5, Zarr).
+
+    The last three detect a truncated input that is still valid. They are off because only the writer knows
+    the expected state: set them if a copy may be incomplete. See journal/contract-tables.md.
     """
 
     header: bool | None

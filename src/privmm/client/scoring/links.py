@@ -25,7 +25,8 @@ class OutputOptions:
     """
     Attributes:
         link: "logistic" delivers the probability 1 / (1 + exp(-score)). It implies `as_float`.
-        output_dtype: "float64" or "float32". It implies `as_float`.
+        output_dtype: "float64" or "float32". It implies `as_float`. float32 halves the output, and is not the
+            default because it keeps 7 digits: set it if storage is the limit. See journal/output-path.md.
         top_k: Write only this many of each column's highest scores.
     """
 

@@ -27,14 +27,14 @@ class ScoringKeywords(TypedDict, total=False):
         features_value_bits, features_fractional_bits, features_public: As in `Client.upload`.
         features_options: Reader options, as in `Client.upload`.
         precision_bits: With `as_float` and no fractional bits, decimals are scaled to integers of this public
-            width, sign included.
+            width, sign included. 16 saves one prime of five, and is not the default because the errors are
+            about 250 times as large: set it with a `tolerance` that you accept. See journal/rounding.md.
         intercept: The ID of the weight row that is added to every score.
         missing_weights: "zero" gives a weight of 0 to each feature that a model does not list.
-        missing_features: "zero" gives a value of 0 to each feature that a cohort lacks.
-        match_by_position: Accept a table of weights that holds none of the features' names.
-        allow_duplicate_ids: Accept a row ID that occurs in two part files of one table.
-        fill_missing: Replaces each missing feature value, as in ReadOptions.
-        tolerance, result_bits: As in `Client.submit`.
+        missing_features: "zero" gives a value of 0 to each feature that a cohort lacks. Both are off because
+            they hide a misspelt name: set them for sparse models or cohorts. See journal/switches.md.
+        allow_duplicate_ids, fill_missing: As in ReadOptions. The latter applies to the features.
+        tolerance, result_bits, match_by_position: As in `Client.submit`.
     """
 
     as_float: bool

@@ -23,6 +23,8 @@ DEFECTS = (
 FIRST_INCOMPATIBLE_VERSION = (3, 7)
 """It lacks an option that a hosted member needs."""
 OVERRIDE_VARIABLE = "PRIVMM_UNTESTED_ETCD_VERSION"
+"""Admits one untested version. It is unset because a recovery edits etcd's log, whose format may differ: set
+it once tests/metadata passes with that version. See journal/etcd-rejoin.md."""
 _ADVICE = (
     "install etcd 3.4.23 or a later 3.4, or 3.5.16 or a later 3.5, with "
     "`sudo apt-get install etcd-server` or from https://etcd.io/docs/latest/install/"

@@ -48,7 +48,8 @@ class LocalCluster:
         shards_per_coordinator: Default: a third of the cores or half the workers, whichever is less,
             divided among the coordinators.
         shard_memory_bytes, worker_memory_bytes: Default: sized to the machine and fleet.
-        worker_disk_bytes: Default: 0, because the workers' files would delay the coordinators' fsyncs.
+        worker_disk_bytes: Default: 0, because the workers' files would delay the coordinators' fsyncs. Set it
+            to avoid resent shares if they exceed the memory and the disk is fast. See journal/switches.md.
         worker_thread_count: The cores that each worker uses, under its one identity.
         entropy_device, max_holder_ratio, sharing_lifetime_s: As in a coordinator's configuration.
         worker_certificate_lifetime_days: Default: 1. The cluster renews its own certificates.
