@@ -55,6 +55,21 @@ revocation precedes the termination. "Listed, with a revoked key of mine" means 
 - A fixed join timeout is wrong for either local processes (5 s) or clouds (minutes), so it follows the measured joins, and doubles on each miss.
 - The workers' encrypted replica of the access state at first included the new records, which would have exceeded its message at a few hundred names. Reading found it; a test now covers it.
 
+## Which machines are its own
+
+Remembering foreign names left a gap: a controller that starts during an empty list has seen none. It launched `night-0`, which was someone else's, and terminated it when no worker joined.
+Two clusters whose provisioners are both named `night` are enough.
+
+| Option | Outcome |
+|---|---|
+| Require several equal lists before the first launch | Rejected. A wrong region or filter gives an empty list every time. |
+| Terminate only after a successful launch or a join | Rejected. A launch that fails after its effect, on a machine that never joins, looks the same as a collision, and that machine would be paid for until someone noticed. |
+| Pass an owner tag to the commands | Rejected. It protects only those whose scripts use it. |
+| **Names that nobody else has** | Chosen. They include 32 bits of a hash of the cluster's random authority name and the credential's name, so they survive restarts and renewals with no state. |
+
+`--names` stays the operator's statement that those machines belong to this fleet. For them the second row shows that no rule can tell a collision from a failed launch,
+so the remembered foreign names stay as a guard. The Slurm recipe lists and cancels only its user's jobs named `privmm-<node>`.
+
 ## Sizing
 
 `python -m benchmarks.fleet_release` pauses a client. The first rule kept workers 70% busy, which is exactly where the cluster starts to call them the bottleneck. It

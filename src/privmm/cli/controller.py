@@ -26,7 +26,7 @@ group = click.Group("fleet", help="Rent workers while there is work.")
 @add_option(
     "--idle-timeout-s", type=click.FloatRange(min=0), default=300.0, help="Release workers idle this long."
 )
-@add_option("--names", default="", help="The machines' names. Default: <credential's name>-<index>.")
+@add_option("--names", default="", help="Machines reserved for this fleet. Default: <client>-<hash>-<index>.")
 @add_option("--command-timeout-s", type=POSITIVE_NUMBER, default=60.0, help="Kill a command after this long.")
 @add_option(
     "--join-timeout-s",
@@ -57,6 +57,8 @@ def run_fleet(client: "Client", names: str, max_worker_count: int, **options: An
         max_worker_count = int(identity.max_worker_count)
         logging.getLogger(__name__).warning("limited_by_credential", extra={"limit": max_worker_count})
     commands = Commands(**{name: options.pop(name) for name in ("launch", "terminate", "list")})
-    settings = FleetSettings(max_worker_count, name_prefix=identity.name[:56], names=name_list, **options)
+    # A name is the only proof of a machine's owner. `name_serial` differs for each cluster and credential.
+    name_prefix = f"{identity.name[:48]}-{identity.name_serial[-8:]}"
+    settings = FleetSettings(max_worker_count, name_prefix=name_prefix, names=name_list, **options)
     with contextlib.suppress(KeyboardInterrupt):
         FleetController(client, settings, commands).run()
