@@ -6,8 +6,9 @@ import pytest
 from privmm.coding.decoding import WrongResult, decode_stripe, finish_interpolation
 from privmm.coding.pads import add_pad, split_residues
 from privmm.coding.parameters import Code
-from privmm.field.packed_rows import RowCombiner, get_random_row_size, resample_rows
+from privmm.field.packed_rows import RowCombiner
 from privmm.field.packing import pack_residues, unpack_residues
+from privmm.field.pad_streams import PAD_RANGE_LENGTH, RANGE_SIZE, SPARE_COUNT, sample_pad
 from privmm.field.primes import PRIMES, get_packed_size
 from privmm.protocol.collecting_messages import Interpolate, OpenCollection
 from privmm.worker.peers.collector import PartStore
@@ -52,19 +53,19 @@ def test_combined_rows_are_exact_and_canonical(row_count, depth, count, is_accum
 
 
 def test_resampling_replaces_each_invalid_candidate_by_the_next_valid_spare():
-    rng, prime_index, count, spare_count = np.random.default_rng(0), 5, 20_000, 1024
-    row = rng.integers(0, 256, get_random_row_size(count, spare_count), np.uint8)
+    rng, prime_index, count, spare_count = np.random.default_rng(0), 5, PAD_RANGE_LENGTH - 7, SPARE_COUNT
+    row = rng.integers(0, 256, RANGE_SIZE, np.uint8)
     words = row.view("<u2")
     blocks, spares = words[:-spare_count].reshape(-1, 3, 32), (words[-spare_count:] & 0xFFF).tolist()
     high_codes = sum(blocks[:, index] >> 12 << 4 * index for index in range(3))
     codes = np.concatenate([blocks.reshape(-1, 96) & 0xFFF, high_codes], axis=1).ravel().astype(int)
     is_invalid = codes >= PRIMES[prime_index]
     codes[is_invalid] = [code for code in spares if code < PRIMES[prime_index]][: is_invalid.sum()]
-    resample_rows(row[None], count, spare_count, prime_index)
+    sample_pad(row[None], count, prime_index)
     residues = unpack_part(row[: get_packed_size(count)], prime_index, count)
     assert np.array_equal(residues + PRIMES[prime_index] // 2, codes[:count])
-    with pytest.raises(ValueError, match="spare_count=32"):
-        resample_rows(np.full((1, get_random_row_size(1, 32)), 0xFF, np.uint8), 1, 32, 0)
+    with pytest.raises(ValueError, match="SPARE_COUNT=192"):
+        sample_pad(np.full((1, RANGE_SIZE), 0xFF, np.uint8), 1, 0)
 
 
 def test_padded_zeros_are_uniform_and_differ_by_key_prime_and_range():
@@ -133,6 +134,14 @@ def test_collected_product_is_exact(code, height, width, direct_count, range_len
     blocks, verifier = list(collection.finish(collection.compute_results(range_length))), collection.verifier
     decode_stripe(verifier.a_sharing, verifier.b_sharing, None, blocks, view_items(product))
     assert np.array_equal(product, collection.expected)
+
+
+def test_blocks_are_the_same_without_aes_instructions(monkeypatch):
+    collection = Collection(Code(3, 1, 2, 2, 2, 4), 150, 241, direct_count=2)
+    expected = collection.finish(collection.compute_results())
+    monkeypatch.setattr("privmm.coding.decoding.HAS_AES", False)
+    assert expected.dtype == np.uint8
+    assert np.array_equal(collection.finish(collection.compute_results()), expected)
 
 
 @pytest.mark.parametrize("liar_count", [1, 2])

@@ -5,9 +5,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from privmm.coding.pads import iterate_pads, split_residues
+from privmm.coding.pads import generate_pad, split_residues
 from privmm.coding.sharing import Sharing
 from privmm.coding.verification import StripeVerifier
+from privmm.field.aes import HAS_AES
 from privmm.field.packed_rows import RowCombiner
 from privmm.field.polynomial import build_interpolation_matrix
 from privmm.field.primes import PRIMES, Buffer, Bytes, Residues, get_packed_size
@@ -32,29 +33,33 @@ def finish_interpolation(
     payloads for each prime, which is emptied to free their memory. A payload holds the next range of each
     block, with the terms of the interpolation that the padded parts contribute.
     """
-    code, points = verifier.a_sharing.code, [*pad_keys, *pieces]
+    code, keys = verifier.a_sharing.code, list(pad_keys.values())
     residue_count = verifier.a_sharing.block_width * verifier.b_sharing.block_width
-    matrices = build_interpolation_matrix(points, code.get_product_exponents(), code.prime_count)
-    matrices[:, :, : len(pad_keys)] *= -1
-    parts = [np.frombuffer(piece, np.uint8).reshape(code.prime_count, -1) for piece in pieces.values()]
-    block_count = matrices.shape[1]
-    blocks = np.empty((block_count, code.prime_count, get_packed_size(residue_count)), np.uint8)
+    matrices = build_interpolation_matrix(
+        [*pieces, *pad_keys], code.get_product_exponents(), code.prime_count
+    )
+    matrices[:, :, len(pieces) :] *= -1
+    block_count, part_bytes = matrices.shape[1], get_packed_size(residue_count)
+    blocks = np.empty((block_count, code.prime_count, part_bytes), np.uint8)
     for prime_index, (matrix, payloads) in enumerate(zip(matrices, results, strict=True)):
-        combiner = RowCombiner(matrix, prime_index, range(len(points)))
+        # Without AES instructions, the pads are rows in memory, as the direct pieces are.
+        sources = np.empty((len(pieces) + (0 if HAS_AES else len(keys)), part_bytes), np.uint8)
+        for row, piece in zip(sources, pieces.values(), strict=False):
+            row[:] = np.frombuffer(piece, np.uint8, part_bytes, prime_index * part_bytes)
+        for row, key in zip(sources[len(pieces) :], keys, strict=False):
+            row[:] = generate_pad(key, prime_index, residue_count)
+        combiner = RowCombiner(
+            matrix, prime_index, range(len(sources)), keys if HAS_AES else [], residue_count
+        )
         frames = [np.frombuffer(payload, np.uint8).reshape(block_count, -1) for payload in payloads]
         payloads.clear()
-        frame_bytes = frames[0].shape[1]
-        ranges = iterate_pads(list(pad_keys.values()), prime_index, residue_count, len(points))
-        for byte_range, length, rows in ranges:
-            out = blocks[:, prime_index, byte_range]
-            for row, part in zip(rows[len(pad_keys) :], parts, strict=True):
-                row[: out.shape[1]] = part[prime_index, byte_range]
-            for columns, count in split_residues(length, 2 * frame_bytes // 3):
-                frame_index, offset = divmod(byte_range.start + columns.start, frame_bytes)
-                addend = frames[frame_index][:, offset:]
-                if not combiner.combine_rows(rows[:, columns], count, out[:, columns], addend):
-                    return WrongResult(prime_index, None)
-    return _test_blocks(verifier, blocks.reshape(block_count, -1), matrices, list(pad_keys))
+        ranges = split_residues(residue_count, 2 * frames[0].shape[1] // 3)
+        for frame, (columns, count) in zip(frames, ranges, strict=True):
+            if not combiner.combine_rows(sources[:, columns], count, blocks[:, prime_index, columns], frame):
+                return WrongResult(prime_index, None)
+    return _test_blocks(
+        verifier, blocks.reshape(block_count, -1), matrices[:, :, len(pieces) :], list(pad_keys)
+    )
 
 
 def _test_blocks(
@@ -66,7 +71,7 @@ def _test_blocks(
             syndrome, columns = max(errors, key=np.count_nonzero), matrices[prime_index].astype(np.int64)
             pivot = np.flatnonzero(syndrome)[0]
             minors = (np.outer(syndrome, columns[pivot]) - syndrome[pivot] * columns) % PRIMES[prime_index]
-            matches = np.flatnonzero(~minors.any(axis=0)[: len(padded_points)])
+            matches = np.flatnonzero(~minors.any(axis=0))
             return WrongResult(prime_index, padded_points[matches[0]] if len(matches) == 1 else None)
     return blocks
 

@@ -5,21 +5,15 @@ uniform and comes from a key that only the author and the shard have. Interpolat
 subtracts the interpolated pads from the collector's result.
 """
 
-from collections.abc import Iterator, Sequence
-
 import numpy as np
-from cryptography.hazmat.primitives.ciphers import Cipher, CipherContext, algorithms, modes
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from privmm.field.jit import allocate_aligned
-from privmm.field.packed_rows import RowCombiner, get_random_row_size, resample_rows
+from privmm.field.packed_rows import RowCombiner
+from privmm.field.pad_streams import PAD_RANGE_LENGTH, RANGE_SIZE, sample_pad
 from privmm.field.primes import Bytes, get_packed_size
 
-_RANGE_LENGTH = 1 << 12
-"""Pads are generated in ranges of this many residues, so that the ranges of all R pads stay in the cache."""
-_SPARE_COUNT = 192
-"""A range rejects at most 48 candidates on average, and more than this with probability below 2^-170."""
-_ROW_BYTES = get_random_row_size(_RANGE_LENGTH, _SPARE_COUNT)
-_ZEROS = memoryview(bytes(_ROW_BYTES))
+_RANGES_PER_CALL = 16
+_ZEROS = memoryview(bytes(_RANGES_PER_CALL * RANGE_SIZE))
 
 
 def split_residues(residue_count: int, range_length: int) -> list[tuple[slice, int]]:
@@ -31,38 +25,22 @@ def split_residues(residue_count: int, range_length: int) -> list[tuple[slice, i
     ]
 
 
-def _open_key_stream(key: bytes, prime_index: int) -> CipherContext:
+def generate_pad(key: bytes, prime_index: int, residue_count: int) -> Bytes:
+    """Return the packed pad of `key`."""
     # GCM's key stream is AES-CTR, which OpenSSL computes twice as fast in this mode. No tag is used.
-    return Cipher(algorithms.AES256(key), modes.GCM(prime_index.to_bytes(12))).encryptor()
-
-
-def iterate_pads(
-    keys: Sequence[bytes], prime_index: int, residue_count: int, row_count: int
-) -> Iterator[tuple[slice, int, Bytes]]:
-    """Yield each range as `split_residues` does, with `row_count` rows that begin with the keys' pads."""
-    rows = allocate_aligned(row_count * _ROW_BYTES).reshape(row_count, -1)
-    streams = [(_open_key_stream(key, prime_index), row.data) for key, row in zip(keys, rows, strict=False)]
-    for byte_range, length in split_residues(residue_count, _RANGE_LENGTH):
-        zeros = _ZEROS[: get_random_row_size(length, _SPARE_COUNT)]
-        for stream, buffer in streams:
-            stream.update_into(zeros, buffer)
-        resample_rows(rows[: len(keys)], length, _SPARE_COUNT, prime_index)
-        yield byte_range, length, rows
+    stream = Cipher(algorithms.AES256(key), modes.GCM(prime_index.to_bytes(12))).encryptor()
+    ranges = np.empty((-(-residue_count // PAD_RANGE_LENGTH), RANGE_SIZE), np.uint8)
+    for start in range(0, len(ranges), _RANGES_PER_CALL):
+        out = ranges[start : start + _RANGES_PER_CALL].reshape(-1)
+        stream.update_into(_ZEROS[: out.size], out.data)
+    sample_pad(ranges, residue_count, prime_index)
+    return ranges[:, : get_packed_size(PAD_RANGE_LENGTH)].reshape(-1)[: get_packed_size(residue_count)]
 
 
 def add_pad(part: Bytes, key: bytes, prime_index: int, residue_count: int, sign: int = 1) -> Bytes | None:
     """Return `part` plus `sign` times the pad of `key`, or None if it is not `residue_count` residues."""
     if part.size != get_packed_size(residue_count):
         return None
-    # The pad of `iterate_pads`, with one range in each row, which takes far fewer calls.
-    rows, stream = (
-        np.empty((residue_count // _RANGE_LENGTH + 1, _ROW_BYTES), np.uint8),
-        _open_key_stream(key, prime_index),
-    )
-    for row in rows:
-        stream.update_into(_ZEROS, row.data)
-    resample_rows(rows[:-1], _RANGE_LENGTH, _SPARE_COUNT, prime_index)
-    resample_rows(rows[-1:], residue_count % _RANGE_LENGTH, _SPARE_COUNT, prime_index)
-    pad = rows[:, : get_packed_size(_RANGE_LENGTH)].reshape(1, -1)[:, : part.size]
+    pad = generate_pad(key, prime_index, residue_count)[None]
     combiner = RowCombiner(np.array([[sign]], np.int16), prime_index, [0])
     return pad[0] if combiner.combine_rows(pad, residue_count, pad, part[None]) else None

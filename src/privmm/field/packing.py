@@ -33,7 +33,11 @@ STREAM_PREFETCH_DISTANCE = 4096  # In bytes, for a source that is read from star
 
 def load_block(source: Value) -> list[Value]:
     """Return the 128 codes of a block as four vectors."""
-    words = [(source + VECTOR_SIZE * index).load(INT16X32) for index in range(3)]
+    return split_codes([(source + VECTOR_SIZE * index).load(INT16X32) for index in range(3)])
+
+
+def split_codes(words: list[Value]) -> list[Value]:
+    """Like load_block, for a block in three vectors."""
     low, middle, high = (word.shift_right_unsigned(12) for word in words)
     return [*(word & CODE_MASK for word in words), low | middle << 4 | high << 8]
 

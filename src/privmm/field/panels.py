@@ -73,7 +73,7 @@ class PackedMatrix:
             raise ValueError(f"rows {start} to {stop} are not whole pairs of {depth} rows")
 
 
-def _interleave_rows(first: Value, second: Value) -> tuple[Value, Value]:
+def interleave_rows(first: Value, second: Value) -> tuple[Value, Value]:
     """Return the words of the even and of the odd columns of two rows of 32 residues."""
     first, second = first.reinterpret(INT32X16), second.reinterpret(INT32X16)
     return first & 0xFFFF | second << 16, first.shift_right_unsigned(16) | second & -0x10000
@@ -93,13 +93,13 @@ def pack_record(target: Value, source: Value, row_stride: Value, width: Value, s
         first, second = (row + offset for row in (source, second_source))
         for row in (first, second):
             (row + prefetch_distance).prefetch()
-        even, odd = _interleave_rows(first.load(INT16X32), second.load(INT16X32) & second_mask)
+        even, odd = interleave_rows(first.load(INT16X32), second.load(INT16X32) & second_mask)
         (target + offset).store(even)
         (odd_target + offset).store(odd)
     with emit_if(remainder.compare(">", 0)):
         offset = group_count * VECTOR_SIZE
         first, second = ((row + offset).load_partial(INT16X32, remainder) for row in (source, second_source))
-        even, odd = _interleave_rows(first, second & second_mask)
+        even, odd = interleave_rows(first, second & second_mask)
         (target + offset).store_partial(even, remainder + 1 >> 1)
         (odd_target + offset).store_partial(odd, remainder >> 1)
 

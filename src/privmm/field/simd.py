@@ -50,6 +50,7 @@ class Value:
     __truediv__ = _define_operator("sdiv", "fdiv")
     __and__ = _define_operator("and_")
     __or__ = _define_operator("or_")
+    __xor__ = _define_operator("xor")
     __lshift__ = _define_operator("shl")
     __rshift__ = _define_operator("ashr")
     shift_right_unsigned = _define_operator("lshr")

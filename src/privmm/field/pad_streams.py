@@ -1,0 +1,162 @@
+"""From key streams to pads of exactly uniform residues, by rejection sampling.
+
+A pad has ranges of PAD_RANGE_LENGTH residues. Each takes from the key stream whole blocks of packed 12-bit
+candidates, and then SPARE_COUNT spare candidates of two bytes. A candidate that is not below the prime is
+replaced by the next valid spare.
+
+An author samples its one pad from a key stream in memory. A shard needs R pads only as the right operand of
+a product, so its kernel computes their key streams in registers, and writes nothing but panels.
+"""
+
+from collections.abc import Sequence
+from contextlib import nullcontext
+
+import numpy as np
+
+from privmm.field.aes import AES_BLOCK_SIZE, ROUND_KEYS_SIZE, build_counters, encrypt_vectors, expand_key
+from privmm.field.jit import Kernel, allocate_aligned, define_subroutine, get_address, get_scratch_address
+from privmm.field.packing import (
+    BLOCK_LENGTH,
+    BLOCK_SIZE,
+    CODE_MASK,
+    pack_row,
+    split_codes,
+    store_block,
+    unpack_range,
+)
+from privmm.field.panels import PANEL_WIDTH, WORD_SIZE, get_panels_size, interleave_rows
+from privmm.field.primes import PRIMES, Bytes
+from privmm.field.simd import (
+    INT16X32,
+    INT64,
+    VECTOR_SIZE,
+    Value,
+    Variable,
+    define_intrinsic,
+    emit_if,
+    emit_loop,
+)
+from privmm.field.tuning import CPU_FEATURES
+
+PAD_RANGE_LENGTH = 1 << 12
+SPARE_COUNT = 192
+"""A range rejects at most 48 candidates on average, and more than this with probability below 2^-170."""
+_SPARE_VECTOR_COUNT = 2 * SPARE_COUNT // VECTOR_SIZE
+RANGE_SIZE = PAD_RANGE_LENGTH // BLOCK_LENGTH * BLOCK_SIZE + 2 * SPARE_COUNT
+"""The bytes of key stream that a range takes."""
+_FIRST_COUNTER = 2  # As in GCM.
+# A stream's state holds its round keys, the address of its next spare, and the valid spares of its range.
+_CURSOR_OFFSET, _SPARES_OFFSET = ROUND_KEYS_SIZE, 256
+STATE_SIZE = _SPARES_OFFSET + 2 * SPARE_COUNT + VECTOR_SIZE
+_HAS_EXPAND = "+avx512vbmi2" in CPU_FEATURES
+
+
+def _load_vectors(source: Value, count: int) -> list[Value]:
+    return [(source + index * VECTOR_SIZE).load(INT16X32) for index in range(count)]
+
+
+def _store_spares(target: Value, words: list[Value], prime: Value) -> Value:
+    """Write the codes of `words` that are below `prime`, and return the address after the last one."""
+    for codes in (vector & CODE_MASK for vector in words):
+        target += target.store_compressed(codes, codes.compare("<", prime)) * 2
+    return target
+
+
+def _sample_block(words: list[Value], spare: Variable, prime: Value) -> list[Value]:
+    """Return a block's codes, with the invalid ones replaced by those at `spare`, which advances."""
+    vectors = [Variable(codes) for codes in split_codes(words)]
+    for codes in vectors:
+        is_invalid = codes.value.compare(">=", prime)
+        # With VBMI2 the load is one instruction, which costs less than the branch's mispredictions.
+        with nullcontext() if _HAS_EXPAND else emit_if(is_invalid.count_true_lanes().compare(">", 0)):
+            codes.value = spare.value.load_expanded(codes.value, is_invalid)
+            spare.value += is_invalid.count_true_lanes() * 2
+    return [codes.value for codes in vectors]
+
+
+@define_intrinsic
+def _resample_range(row: Value, block_count: Value, prime: Value, scratch: Value) -> Value:
+    """Replace the invalid codes of a range in place. Return the size of the valid spares that are left."""
+    stop = _store_spares(scratch, _load_vectors(row + block_count * BLOCK_SIZE, _SPARE_VECTOR_COUNT), prime)
+    spare = Variable(scratch)
+    with emit_loop(block_count) as index:
+        block = row + index * BLOCK_SIZE
+        store_block(block, _sample_block(_load_vectors(block, 3), spare, prime))
+    return stop - spare.value
+
+
+@Kernel
+def _sample_pad(stream: int, count: int, prime: int, scratch: int) -> int:
+    for start in range(0, count, PAD_RANGE_LENGTH):
+        row, length = stream + start // PAD_RANGE_LENGTH * RANGE_SIZE, min(PAD_RANGE_LENGTH, count - start)
+        if _resample_range(row, -(-length // BLOCK_LENGTH), prime, scratch) < 0:
+            return 1
+        if length % BLOCK_LENGTH:
+            block = row + length // BLOCK_LENGTH * BLOCK_SIZE
+            unpack_range(scratch, block, BLOCK_LENGTH, 0, BLOCK_LENGTH, prime)
+            pack_row(block, scratch, length % BLOCK_LENGTH, prime)
+    return 0
+
+
+def sample_pad(ranges: Bytes, residue_count: int, prime_index: int) -> None:
+    """Overwrite the start of each row of the key stream `ranges` with that range of the pad, packed."""
+    if ranges.shape != (-(-residue_count // PAD_RANGE_LENGTH), RANGE_SIZE) or not ranges.flags.carray:
+        raise ValueError(f"ranges {ranges.shape} must be the key stream of residue_count={residue_count}")
+    if _sample_pad(get_address(ranges), residue_count, PRIMES[prime_index], get_scratch_address()):
+        raise ValueError(f"a range has more than SPARE_COUNT={SPARE_COUNT} invalid candidates")
+
+
+@Kernel
+def _expand_keys(states: int, count: int) -> None:
+    for index in range(count):
+        expand_key(states + index * STATE_SIZE)
+
+
+def open_streams(keys: Sequence[bytes]) -> Bytes:
+    """Return the state of each AES-256 key for `generate_panels`, which needs HAS_AES."""
+    # The excess keeps the reads of a stream that runs out of spares within the allocation.
+    states = allocate_aligned(len(keys) * STATE_SIZE + 2 * PAD_RANGE_LENGTH)[: len(keys) * STATE_SIZE]
+    states = states.reshape(len(keys), STATE_SIZE)
+    states[:, : 2 * AES_BLOCK_SIZE] = np.frombuffer(b"".join(keys), np.uint8).reshape(-1, 2 * AES_BLOCK_SIZE)
+    _expand_keys(get_address(states), len(keys))
+    return states
+
+
+@define_intrinsic
+def _generate_spares(states: Value, count: Value, nonce: Value, counter: Value, prime: Value) -> None:
+    counters = build_counters(nonce, counter, _SPARE_VECTOR_COUNT)
+    with emit_loop(count) as index:
+        state = states + index * STATE_SIZE
+        _store_spares(state + _SPARES_OFFSET, encrypt_vectors(state, counters), prime)
+        (state + _CURSOR_OFFSET).store(state + _SPARES_OFFSET)
+
+
+@define_intrinsic
+def _generate_block(
+    panels: Value, panel_size: Value, states: Value, count: Value, nonce: Value, counter: Value, prime: Value
+) -> None:
+    """Write two panels: a block of each of an even `count` of pads."""
+    counters = build_counters(nonce, counter, 3)
+    with emit_loop(count >> 1) as pair:
+        rows, pair_states = [], [states + (pair * 2 + index) * STATE_SIZE for index in range(2)]
+        for state, words in [(state, encrypt_vectors(state, counters)) for state in pair_states]:
+            spare = Variable((state + _CURSOR_OFFSET).load(INT64))
+            rows.append([codes - (prime >> 1) for codes in _sample_block(words, spare, prime)])
+            (state + _CURSOR_OFFSET).store(spare.value)
+        for index, (first, second) in enumerate(zip(*rows, strict=True)):
+            target = panels + panel_size * (index // 2) + pair * (PANEL_WIDTH * WORD_SIZE)
+            for parity, record in enumerate(interleave_rows(first, second)):
+                (target + (2 * parity + index % 2) * VECTOR_SIZE).store(record)
+
+
+@define_subroutine
+def generate_panels(panels: int, states: int, count: int, start: int, total: int, prime_index: int) -> None:
+    """Write the block at residue `start` of `count` pads of `total` residues. Blocks must come in order."""
+    prime, offset = PRIMES[prime_index], start % PAD_RANGE_LENGTH
+    counter = _FIRST_COUNTER + start // PAD_RANGE_LENGTH * (RANGE_SIZE // AES_BLOCK_SIZE)
+    block_step = BLOCK_SIZE // AES_BLOCK_SIZE
+    if not offset:
+        block_count = -(-min(PAD_RANGE_LENGTH, total - start) // BLOCK_LENGTH)
+        _generate_spares(states, count, prime_index, counter + block_count * block_step, prime)
+    counter += offset // BLOCK_LENGTH * block_step
+    _generate_block(panels, get_panels_size(count, PANEL_WIDTH), states, count, prime_index, counter, prime)
