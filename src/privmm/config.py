@@ -119,7 +119,7 @@ class WorkerConfig(Config, kw_only=True, frozen=True):
     """Initial addresses. The worker learns all other shards from any that it reaches."""
     cache_directory: Path
     memory_bytes: Positive | None = None
-    """Budget for shares in memory. None is 74% of the machine's memory above 512 MiB."""
+    """Bounds the process's resident memory, if it is at least 512 MiB. None is the machine's less 192 MiB."""
     disk_bytes: NonNegative | None = None
     """Budget for shares in `cache_directory`. None is 80% of its free space."""
     thread_count: Positive | None = None

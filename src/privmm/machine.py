@@ -1,6 +1,7 @@
 """This machine's resources, and the default budgets of a local cluster."""
 
 import contextlib
+import math
 import os
 import re
 import resource
@@ -12,6 +13,11 @@ import psutil
 from privmm.config import GIB
 
 _MIB = 1 << 20
+_WORKER_BASE_BYTES = 320 * _MIB
+"""Of a worker's memory_bytes: the interpreter, the kernels, the connections and temporary buffers."""
+_SHARE_FRACTION = 0.74
+"""Of the remainder. Finished pieces, dealing and collecting take up to 35% of the shares' memory again."""
+_MIN_SHARE_BYTES = 128 * _MIB
 _CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
 _MEMBERSHIP_PATH = Path("/proc/self/cgroup")
 _MEMORY_FILE_SYSTEMS = ("tmpfs", "ramfs", "devtmpfs", "rootfs")
@@ -75,8 +81,19 @@ def choose_shard_memory_bytes(total_shard_count: int) -> int:
     return max(256 * _MIB, min(2 * GIB, get_memory_bytes() // 4 // total_shard_count))
 
 
+def get_share_memory_bytes(memory_bytes: int) -> int:
+    """Return the part of a worker's `memory_bytes` that holds shares. No process fits under 512 MiB."""
+    return max(
+        min(memory_bytes, _MIN_SHARE_BYTES), int(_SHARE_FRACTION * (memory_bytes - _WORKER_BASE_BYTES))
+    )
+
+
 def choose_worker_memory_bytes(worker_count: int) -> int:
-    return max(16 * _MIB, min(5 * GIB // 2, 2 * get_memory_bytes() // 5 // max(1, worker_count)))
+    """Give 40% of the memory to the shares of all workers. They are forked, so they share the interpreter."""
+    share_bytes = max(16 * _MIB, min(5 * GIB // 2, 2 * get_memory_bytes() // 5 // max(1, worker_count)))
+    if share_bytes <= _MIN_SHARE_BYTES:
+        return share_bytes
+    return _WORKER_BASE_BYTES + math.ceil(share_bytes / _SHARE_FRACTION)
 
 
 def raise_file_limit() -> None:

@@ -21,7 +21,7 @@ HEAP_ENVIRONMENT = {
 }
 _PR_SET_PDEATHSIG = 1
 _T = TypeVar("_T")
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _STANDARD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 
 
@@ -62,6 +62,7 @@ def keep_freed_buffers() -> None:
     """Have glibc reuse buffers of up to 32 MiB, which saves a quarter of the CPU time of peer traffic."""
     ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 32 << 20)
     ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, 64 << 20)
+    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)  # Otherwise the arena of each thread keeps its own peak.
 
 
 def log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

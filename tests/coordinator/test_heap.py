@@ -10,7 +10,7 @@ from privmm.runtime import HEAP_ENVIRONMENT
 MIB = 1 << 20
 PROGRAM = """
 import gc, json, psutil
-from privmm.coordinator.shard.memory import HeapTrimmer
+from privmm.heap import HeapTrimmer
 
 def get_size_bytes():
     return psutil.Process().memory_info().rss

@@ -7,6 +7,7 @@ import pytest
 from privmm.field.gemm import PackedMatrix, multiply, pack_right
 from privmm.field.packing import pack_residues
 from privmm.field.primes import PRIMES
+from privmm.heap import HeapTrimmer
 from privmm.protocol.connection import PeerError
 from privmm.protocol.messages import ShareHeld, ShareLost
 from privmm.protocol.specs import ShareSpec
@@ -36,7 +37,9 @@ class Store(ShareStore):
     def __init__(self, directory, memory_bytes=2 * VALUES.nbytes, disk_bytes=1 << 20, point=1):
         self.reports = []
         files = ShareFiles(directory, point)
-        super().__init__(files, memory_bytes, disk_bytes, self.reports.append, lambda: None)
+        super().__init__(
+            files, HeapTrimmer(1 << 40), memory_bytes, disk_bytes, self.reports.append, lambda: None
+        )
 
     async def receive_share(self, spec):
         for tile_index in (2, 0, 1):

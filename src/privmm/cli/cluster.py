@@ -42,7 +42,7 @@ _settings_options = combine_options(
         help="Shard processes of each coordinator. Default: 1, or sized to the machine for a local cluster.",
     ),
     add_option("--shard-memory", "shard_memory_bytes", type=SIZE, help="Memory budget of each shard."),
-    add_option("--worker-memory", "worker_memory_bytes", type=SIZE, help="Memory for each worker's shares."),
+    add_option("--worker-memory", "worker_memory_bytes", type=SIZE, help="Memory budget of each worker."),
     add_option("--worker-disk", "worker_disk_bytes", type=SIZE, help="Disk for each worker's shares."),
     add_option(
         "--entropy-device", metavar="PATH", help="Read masks from this device, in place of AES-256-CTR."

@@ -3,18 +3,17 @@
 import shutil
 from typing import NamedTuple
 
-from privmm.config import GIB, WorkerConfig
-from privmm.machine import count_cores, get_memory_bytes, is_memory_backed
+from privmm.config import WorkerConfig
+from privmm.machine import count_cores, get_memory_bytes, get_share_memory_bytes, is_memory_backed
 
-_RESERVED_MEMORY_BYTES = GIB // 2
-"""For the interpreter, the kernels and the connections."""
-_SHARE_FRACTION = 0.74
-"""Of the remaining memory. Finished pieces, dealing and collecting take up to 35% of the shares' again."""
+_SYSTEM_MEMORY_BYTES = 192 << 20
+"""The default memory_bytes leaves this much to the operating system."""
 
 
 class Budgets(NamedTuple):
     thread_count: int
-    memory_bytes: int
+    process_memory_bytes: int
+    share_memory_bytes: int
     disk_bytes: int
 
 
@@ -27,5 +26,6 @@ def choose_budgets(config: WorkerConfig) -> Budgets:
     elif disk_bytes is None:
         cached_bytes = sum(path.stat().st_size for path in directory.iterdir())
         disk_bytes = int(0.8 * (shutil.disk_usage(directory).free + cached_bytes))
-    memory_bytes = max(total_bytes // 4, int(_SHARE_FRACTION * (total_bytes - _RESERVED_MEMORY_BYTES)))
-    return Budgets(config.thread_count or count_cores(), config.memory_bytes or memory_bytes, disk_bytes)
+    memory_bytes = config.memory_bytes or max(total_bytes // 4, total_bytes - _SYSTEM_MEMORY_BYTES)
+    thread_count = config.thread_count or count_cores()
+    return Budgets(thread_count, memory_bytes, get_share_memory_bytes(memory_bytes), disk_bytes)

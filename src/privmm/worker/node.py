@@ -18,6 +18,7 @@ from privmm.field.compilation import compile_kernels
 from privmm.field.gemm import PackedMatrix, multiply, pack_right
 from privmm.field.primes import Bytes, Residues
 from privmm.field.tasks import multiply_shares
+from privmm.heap import HeapTrimmer
 from privmm.planning.memory import get_role_memory_bytes
 from privmm.protocol import commands, messages
 from privmm.protocol.identity import load_identity
@@ -50,11 +51,13 @@ class Worker:
     def __init__(self, config: WorkerConfig) -> None:
         self._loop = asyncio.get_running_loop()
         self._budgets = choose_budgets(config)
+        self._heap = HeapTrimmer(self._budgets.process_memory_bytes)
         self.point = load_identity(config.credential_directory).point
         self.connector = Connector(config, self.create_connection, self._register_with_scheduler)
         self._store = ShareStore(
             ShareFiles(config.cache_directory, self.point),
-            self._budgets.memory_bytes,
+            self._heap,
+            self._budgets.share_memory_bytes,
             self._budgets.disk_bytes,
             self.send_report,
             lambda: self._state.start_tasks(),
@@ -66,10 +69,10 @@ class Worker:
         self.link, self._traffic_cost = LinkMeter(), TrafficCostMeter()
         self._busy_time = BusyMeter(time.monotonic())
         self.peers = self.network_type(config, self.connector.shards, self._traffic_cost)
-        self.peers.add_role(Dealer(self.peers, self._budgets.memory_bytes))
-        self.peers.add_role(Recipient(self.peers, self, self._budgets.memory_bytes, random.Random()))
+        self.peers.add_role(Dealer(self.peers, self._budgets.share_memory_bytes))
+        self.peers.add_role(Recipient(self.peers, self, self._budgets.share_memory_bytes, random.Random()))
         self.peers.add_role(Author(self.peers, self._state))
-        self._collector = Collector(self.peers, get_role_memory_bytes(self._budgets.memory_bytes))
+        self._collector = Collector(self.peers, get_role_memory_bytes(self._budgets.share_memory_bytes))
         self.peers.add_role(self._collector)
         self._is_draining = self._has_probed_link = False
         self._is_refused = asyncio.Event()
@@ -113,7 +116,7 @@ class Worker:
         speeds = self._state.compute_rate.get_rate(), self.link.get_rate()
         budgets = self._budgets
         return WorkerStatus(
-            budgets.memory_bytes,
+            budgets.share_memory_bytes,
             self._store.cache.disk_bytes,
             budgets.thread_count,
             *speeds,
@@ -260,6 +263,7 @@ class Worker:
         if (now := time.monotonic()) >= self._busy_time.interval_started_at + min_interval_s:
             self._busy_time.end_interval(self._traffic_cost.total_bytes, self.link.get_rate(), now)
             self._state.report_status()
+            self._heap.trim_if_needed()
 
 
 def run_worker(config: WorkerConfig, on_peers: Callable[[messages.Peers], None] = lambda _: None) -> None:

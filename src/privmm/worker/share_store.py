@@ -11,6 +11,7 @@ import numpy as np
 from privmm.field.gemm import PackedMatrix
 from privmm.field.primes import Bytes, Residues
 from privmm.field.tasks import unpack_tile
+from privmm.heap import HeapTrimmer
 from privmm.protocol.commands import Message
 from privmm.protocol.connection import PeerError
 from privmm.protocol.specs import ShareSpec
@@ -26,12 +27,13 @@ class ShareStore:
     def __init__(
         self,
         files: ShareFiles,
+        heap: HeapTrimmer,
         memory_bytes: int,
         disk_bytes: int,
         send_report: Callable[[Message], None],
         on_usable_share: Callable[[], None],
     ) -> None:
-        self._files, self._loop = files, asyncio.get_running_loop()
+        self._files, self._heap, self._loop = files, heap, asyncio.get_running_loop()
         self._reader, self._writer = ThreadPoolExecutor(_READER_COUNT), ThreadPoolExecutor(1)
         self._prefetcher = ThreadPoolExecutor(1)
         sizes = {key: get_unpacked_size(size_bytes) for key, size_bytes in files.list_sizes().items()}
@@ -58,6 +60,8 @@ class ShareStore:
     # The ShareCache's storage.
 
     def allocate_buffer(self, spec: ShareSpec) -> Residues | PackedMatrix:
+        if spec.resident_bytes >= _MIN_MAPPED_BYTES:
+            self._heap.trim_if_needed(spec.resident_bytes)
         if spec.side == "a":
             values = _allocate_bytes(spec.resident_bytes).view(np.int16)
             return values.reshape(spec.prime_count, spec.width, spec.inner)

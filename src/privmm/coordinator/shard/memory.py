@@ -2,42 +2,13 @@
 
 import asyncio
 import contextlib
-import ctypes
-import gc
 import heapq
 import itertools
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
-import psutil
-
 ValueT = TypeVar("ValueT")
-
-
-class HeapTrimmer:
-    """Returns unused memory to the kernel, but only near the budget, since new pages must be zeroed.
-
-    The heap keeps freed buffers, and reference cycles can keep the pieces of cancelled cells. Either may
-    double a shard's size when a new scheduler opens its cells.
-    """
-
-    _THRESHOLD_FRACTION = 0.9
-    _MIN_GROWTH_BYTES = 64 << 20
-    """Memory that is in use stays above the threshold. It is trimmed again only after this much growth."""
-
-    def __init__(self, budget_bytes: int) -> None:
-        self._budget_bytes, self._process = budget_bytes, psutil.Process()
-        self._trimmed_bytes = self._process.memory_info().rss
-
-    def trim_if_needed(self) -> None:
-        size_bytes = self._process.memory_info().rss
-        self._trimmed_bytes = min(self._trimmed_bytes, size_bytes)
-        threshold_bytes = self._THRESHOLD_FRACTION * self._budget_bytes
-        if size_bytes > max(threshold_bytes, self._trimmed_bytes + self._MIN_GROWTH_BYTES):
-            gc.collect()
-            ctypes.CDLL(None).malloc_trim(0)
-            self._trimmed_bytes = self._process.memory_info().rss
 
 
 class MemoryBudget:

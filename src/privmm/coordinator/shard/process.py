@@ -20,7 +20,6 @@ from privmm.coordinator.shard.cell import ReceivedPiece
 from privmm.coordinator.shard.distributor import Distributor
 from privmm.coordinator.shard.failures import describe_failure
 from privmm.coordinator.shard.link_probe import LINK_PROBE_ROUTE, LinkProber
-from privmm.coordinator.shard.memory import HeapTrimmer
 from privmm.coordinator.shard.operands import OperandStore
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.peer_monitor import PeerMonitor
@@ -31,6 +30,7 @@ from privmm.coordinator.shard.scheduler_link import SchedulerLink
 from privmm.coordinator.shard.segments import SegmentStore
 from privmm.coordinator.shard.verifiers import EXPECTED_VALUES_ROUTE, PROJECTION_ROUTE, VerifierBuilder
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, SUSPICION_S
+from privmm.heap import HeapTrimmer
 from privmm.protocol import commands
 from privmm.protocol import messages as worker_messages
 from privmm.protocol.authorization import IDENTITY_KEY
