@@ -80,6 +80,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [A version of the access state, and one live key for each name](access-version.md)
 - [Deployment: identities, local clusters and resumable batches](deployment.md)
 - [Access: the policy, roles, short certificates, revocation and retirement](access.md)
+- [Installing from a wheel and from git, and trimming the manual](installation.md)
 - [Enrollment at boot](enrollment.md)
 - [Provisioners and the fleet controller](fleet-controller.md)
 - [Measuring the bottleneck and the time left](bottleneck.md)

@@ -48,3 +48,45 @@ The other figures of that design are in [full-size.md](full-size.md), [night.md]
 | The inner dimension above which a cached job cost less than BLAS | about 8,000 |
 | The projected night's traffic with workers, a job | 29.4 GB |
 | A coordinator lost power during three full-size jobs | all were exact |
+
+## Later builds against 21fe8c3
+
+The same machine ran each batch three times, alternated with `21fe8c3`. Figures are the median and the range.
+
+### Trusted CPU
+
+```sh
+python -m benchmarks.night --shape 30000 2000 4000 --cohorts 2 --models 6 --coordinators 3
+```
+
+This is a batch of 12 jobs on 300 workers, with T = 30.
+
+| | `b50b020` | `21fe8c3` | Target |
+|---|---|---|---|
+| Trusted CPU a job | **18.9 s** (17.7 to 21.9) | 26.3 s (25.7 to 27.3) | 1.45x less than `21fe8c3` |
+| Elapsed time | 39 s (38 to 42) | 44 s (43 to 46) | |
+| Shares a job | 2.9 GB (2.7 to 4.3) | 5.7 GB (5.7 to 5.8) | |
+
+### Jobs per hour
+
+```sh
+python -m benchmarks.night --liars 30
+```
+
+This is 400 jobs of 20,000 x 2,000 x 400 on 300 workers and one coordinator. Commit `4fc6c8b` reaches 15,100 jobs per hour
+(12,800 to 16,000), with 1.1 trusted CPU-seconds a job (1.1 to 1.5). `21fe8c3` reaches 14,500 (13,200 to 16,200), with 1.4 (1.2 to 1.5).
+The difference is within the noise.
+
+### Tiny jobs
+
+```sh
+python -m benchmarks.latency --cases idle loaded --calls 60
+```
+
+Each call is a `multiply` of 100 x 100 x 100 on 30 workers and three coordinators, with its uploads, download and deletions.
+The load is two products of 20,000 x 10,000 x 2,000 at a time, which keep every core busy. Ranges cover three runs of `21fe8c3`.
+
+| | p50, ms | p99, ms | 0.1.0: p50, p99 | Target p50 |
+|---|---|---|---|---|
+| Idle | 64 to 71 | 74 to 85 | 70 to 79, 83 to 94 | |
+| Beside large jobs | **156 to 185** | 506 to 608 | 140 to 151, 333 to 389 | 100 |

@@ -122,3 +122,17 @@ Nothing else was wrong in these further cases:
 - Parquet files of 0 to 300 rows with long, empty and non-ASCII IDs, in several row groups, read with Arrow, Polars and DuckDB.
 
 The changed tests are as strict as before. No product was of full size, and no node failed.
+
+## Against version 0.3.3
+
+In the runs of [the performance page](../docs/performance.md#from-parquet-to-probabilities):
+
+| System | Client CPU, s | Coordinators' CPU, s | Client memory, GB | Elapsed, s | Output, MB |
+|---|---|---|---|---|---|
+| Version 0.3.3, then pandas for the link | 29 to 32, and 4 to 5 | 38 to 49 | 3.5 | 36 to 48 | 322 before the link |
+
+With few features and 2.4e8 scores, the client took 1.2 to 1.3 s for each 4e7 float64 scores, and
+version 0.3.3 took 1.9 s. A `consumer` that discards its blocks takes 0.5 s.
+
+**A projection, not a measurement.** The night has 4.3e10 input values and 3.2e11 scores. At these rates its clients need about 4 CPU-hours, or 6 cores for 39 minutes, in place of about 12 CPU-hours
+with version 0.3.3 and a pass for the link. They write 1.3 TB in place of 2.6 TB. Multiplying it locally takes 58 CPU-hours of BLAS.

@@ -51,7 +51,8 @@ def test_readme_python_example():
     assert variables["scores"].shape == (1000, 4) and variables["scores"].dtype == np.float64
 
 
-def test_command_line_example(run_example):
+def test_command_line_example_runs_on_the_cluster_that_the_readme_created(run_example, run_cli):
+    run_cli("cluster", "init")
     a, b, expected = create_factors(0)
     for path, values in (("features.npy", a), ("cohorts/a.npy", a), ("models/b.npy", b)):
         Path(path).parent.mkdir(exist_ok=True)
