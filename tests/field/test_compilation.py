@@ -38,7 +38,11 @@ def wait_for_output(process):
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the CPU names are x86-64 models")
 def test_every_kernel_on_other_cpus():
     """Run this directory's other tests on each instruction set that the host can execute."""
-    targets = [("x86-64", ""), ("haswell", "+avx2,+fma,+aes"), ("skylake-avx512", "+avx512f,+avx512bw,+aes")]
+    targets = [
+        ("x86-64", ""),
+        ("haswell", "+avx2,+fma,+aes,+pclmul"),
+        ("skylake-avx512", "+avx512f,+avx512bw,+aes,+pclmul"),
+    ]
     processes = [
         start_python(
             *("-m", "pytest", "-q", "-p", "no:cacheprovider", TEST_DIRECTORY, "--ignore", __file__),
@@ -53,10 +57,14 @@ def test_every_kernel_on_other_cpus():
         assert " passed" in wait_for_output(process)
 
 
-@pytest.mark.skipif("+vaes" not in CPU_FEATURES, reason="the host lacks VAES")
-def test_pads_with_vaes_and_without_avx512():
-    arguments = "-m", "pytest", "-q", "-p", "no:cacheprovider", TEST_DIRECTORY / "test_pad_streams.py"
-    process = start_python(*arguments, NUMBA_CPU_NAME="haswell", NUMBA_CPU_FEATURES="+avx2,+fma,+aes,+vaes")
+@pytest.mark.skipif(not {"+vaes", "+vpclmulqdq"} <= CPU_FEATURES, reason="the host lacks VAES or VPCLMULQDQ")
+def test_pads_and_macs_in_256_bit_registers():
+    paths = TEST_DIRECTORY / "test_pad_streams.py", TEST_DIRECTORY / "test_ghash.py"
+    process = start_python(
+        *("-m", "pytest", "-q", "-p", "no:cacheprovider", *paths),
+        NUMBA_CPU_NAME="haswell",
+        NUMBA_CPU_FEATURES="+avx2,+fma,+aes,+pclmul,+vaes,+vpclmulqdq",
+    )
     assert " passed" in wait_for_output(process)
 
 

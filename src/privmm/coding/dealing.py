@@ -17,20 +17,23 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
-from cryptography.hazmat.primitives.ciphers import AEADEncryptionContext, Cipher, algorithms, modes
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from privmm.coding.geometry import Slicing
 from privmm.coding.parameters import divide_up
 from privmm.field.gemm import multiply, multiply_and_pack
+from privmm.field.ghash import DIGEST_SIZE, HAS_GHASH, digest_product
 from privmm.field.packing import pack_residues, unpack_residues
+from privmm.field.panels import BLOCK_DEPTH
 from privmm.field.polynomial import build_interpolation_matrix, build_vandermonde
 from privmm.field.primes import MAX_POINT, Buffer, Bytes, Residues, get_packed_size
 from privmm.field.reed_solomon import locate_errors
 from privmm.field.tasks import unpack_rows
 
 _NONCE_SIZE_BYTES = 12
-_MAC_BLOCK_LENGTH, _MAC_GROUP_SIZE = 4096, 30
-"""A block of this many residues, packed for this many recipients, fits the L2 cache."""
+_MAC_BLOCK_LENGTH = 4096
+_MAC_GROUP_SIZE = 30
+"""Without `digest_product`, a tile is encoded for this many recipients at a time."""
 _PROJECTION_COUNT = 2
 """Each misses a wrong subshare with probability about 1/p. A miss costs only the direct path."""
 
@@ -48,37 +51,36 @@ def compute_mac(key: bytes, position: int, tile: Bytes, prime_count: int) -> byt
     The message is the tile in blocks of _MAC_BLOCK_LENGTH residues, each with all its primes.
     """
     rows, block_bytes = tile.reshape(prime_count, -1), get_packed_size(_MAC_BLOCK_LENGTH)
-    context = _start_mac(key, position)
-    for start in range(0, rows.shape[1], block_bytes):
-        context.authenticate_additional_data(rows[:, start : start + block_bytes].tobytes())
-    return _finish_mac(context)
+    blocks = [rows[:, start : start + block_bytes] for start in range(0, rows.shape[1], block_bytes)]
+    return _compute_gmac(key, position, np.concatenate(blocks, axis=None))
 
 
 def compute_tile_macs(
     slicing: Slicing, position: int, coefficients: Residues, points: Sequence[int], keys: Sequence[bytes]
 ) -> list[bytes]:
-    """Return `compute_mac` of the tile of each of `points`. The encoded blocks stay in the CPU's cache."""
-    powers = build_powers(tuple(points), tuple(slicing.exponents), slicing.prime_count)
-    contexts = [_start_mac(key, position) for key in keys]
-    for start in range(0, coefficients.shape[2], _MAC_BLOCK_LENGTH):
-        block = coefficients[..., start : start + _MAC_BLOCK_LENGTH]
-        buffer = np.empty((_MAC_GROUP_SIZE, len(block) * get_packed_size(block.shape[2])), np.uint8)
-        rows = [row.data for row in buffer[: len(points)]]
-        for first in range(0, len(points), _MAC_GROUP_SIZE):
-            group = contexts[first : first + _MAC_GROUP_SIZE]
-            multiply_and_pack(powers[:, first : first + len(group)], block, buffer[: len(group)])
-            for context, row in zip(group, rows, strict=False):
-                context.authenticate_additional_data(row)
-    return list(map(_finish_mac, contexts))
+    """Return `compute_mac` of the tile of each of `points`."""
+    prime_count, exponent_count, size = coefficients.shape
+    powers = build_powers(tuple(points), tuple(slicing.exponents), prime_count)
+    if not HAS_GHASH or exponent_count > BLOCK_DEPTH or size < _MAC_BLOCK_LENGTH:
+        tiles = (
+            tile
+            for first in range(0, len(points), _MAC_GROUP_SIZE)
+            for tile in multiply_and_pack(powers[:, first : first + _MAC_GROUP_SIZE], coefficients)
+        )
+        return [compute_mac(key, position, tile, prime_count) for key, tile in zip(keys, tiles, strict=True)]
+    # A digest replaces the whole blocks of each message, which changes only the GMAC's length term.
+    tail = coefficients[..., size - size % _MAC_BLOCK_LENGTH :]
+    messages = np.empty((len(keys), DIGEST_SIZE + prime_count * get_packed_size(tail.shape[2])), np.uint8)
+    multiply_and_pack(powers, tail, messages[:, DIGEST_SIZE:])
+    length_change = 8 * (messages.shape[1] ^ prime_count * get_packed_size(size))
+    digests, length_terms = digest_product(powers, coefficients, _MAC_BLOCK_LENGTH, keys, length_change)
+    messages[:, :DIGEST_SIZE] = digests
+    tags = b"".join(_compute_gmac(key, position, row) for key, row in zip(keys, messages, strict=True))
+    return [row.tobytes() for row in np.frombuffer(tags, np.uint8).reshape(length_terms.shape) ^ length_terms]
 
 
-def _start_mac(key: bytes, position: int) -> AEADEncryptionContext:
-    return Cipher(algorithms.AES256(key), modes.GCM(position.to_bytes(_NONCE_SIZE_BYTES))).encryptor()
-
-
-def _finish_mac(context: AEADEncryptionContext) -> bytes:
-    context.finalize()
-    return context.tag
+def _compute_gmac(key: bytes, position: int, message: Bytes) -> bytes:
+    return AESGCM(key).encrypt(position.to_bytes(_NONCE_SIZE_BYTES), b"", message.data)
 
 
 def deal_tile(

@@ -3,6 +3,8 @@
 It only reproduces key streams that the `cryptography` library has generated, so no secrecy rests on it.
 """
 
+from typing import Any
+
 from llvmlite import ir
 
 from privmm.field.simd import INT8, INT16, INT32, INT32X16, INT64, VECTOR_SIZE, Value, define_intrinsic
@@ -12,14 +14,29 @@ HAS_AES = "+aes" in CPU_FEATURES
 AES_BLOCK_SIZE = 16
 _ROUND_COUNT = 14
 ROUND_KEYS_SIZE = (_ROUND_COUNT + 1) * AES_BLOCK_SIZE
-_REGISTER_SIZE = (64 if HAS_AVX512 else 32) if "+vaes" in CPU_FEATURES else AES_BLOCK_SIZE
 _BLOCK_TYPE, _WORDS_TYPE = ir.VectorType(INT64, 2), ir.VectorType(INT32, 4)
 
 
+def call_on_blocks(name: str, wide_feature: str, left: Value, right: Value, *constants: Any) -> Value:
+    """Call an x86 intrinsic on int64 vectors, in the widest registers that `wide_feature` permits."""
+    bit_count = 64 * left.node.type.count
+    if bit_count <= ((512 if HAS_AVX512 else 256) if wide_feature in CPU_FEATURES else 128):
+        suffix = f".{bit_count}" if bit_count > 128 else ""
+        return left.call(f"llvm.x86.{name}{suffix}", left.node.type, left.node, right.node, *constants)
+    lanes = range(left.node.type.count)
+    low, high = (
+        call_on_blocks(name, wide_feature, left.shuffle(half), right.shuffle(half), *constants)
+        for half in (lanes[: len(lanes) // 2], lanes[len(lanes) // 2 :])
+    )
+    return low.shuffle(lanes, high)
+
+
+def load_into_all_blocks(source: Value) -> Value:
+    return source.load(_BLOCK_TYPE).shuffle([0, 1] * (VECTOR_SIZE // AES_BLOCK_SIZE))
+
+
 def _run_round(state: Value, round_key: Value, is_last: bool) -> Value:
-    bit_count = 64 * state.node.type.count
-    name = f"llvm.x86.aesni.aesenc{'last' * is_last}{f'.{bit_count}' * (bit_count > 128)}"
-    return state.call(name, state.node.type, state.node, round_key.node)
+    return call_on_blocks("aesni.aesenclast" if is_last else "aesni.aesenc", "+vaes", state, round_key)
 
 
 @define_intrinsic
@@ -49,16 +66,8 @@ def build_counters(nonce: Value, counter: Value, vector_count: int) -> list[Valu
 
 def encrypt_vectors(round_keys: Value, vectors: list[Value]) -> list[Value]:
     """Return the encryption of each 16-byte block of `vectors`, as INT16X32."""
-    lane_count = _REGISTER_SIZE // 8
-    states = [
-        vector.reinterpret_lanes(INT64).shuffle(range(first, first + lane_count))
-        for vector in vectors
-        for first in range(0, VECTOR_SIZE // 8, lane_count)
-    ]
+    states = [vector.reinterpret_lanes(INT64) for vector in vectors]
     for index in range(_ROUND_COUNT + 1 if HAS_AES else 0):
-        key = (round_keys + AES_BLOCK_SIZE * index).load(_BLOCK_TYPE).shuffle([0, 1] * (lane_count // 2))
+        key = load_into_all_blocks(round_keys + AES_BLOCK_SIZE * index)
         states = [_run_round(state, key, index == _ROUND_COUNT) if index else state ^ key for state in states]
-    while len(states) > len(vectors):
-        lanes = range(2 * states[0].node.type.count)
-        states = [low.shuffle(lanes, high) for low, high in zip(states[::2], states[1::2], strict=True)]
     return [state.reinterpret_lanes(INT16) for state in states]

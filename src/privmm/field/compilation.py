@@ -1,6 +1,6 @@
 """Compilation of every kernel ahead of its first call."""
 
-from privmm.field import bilinear_forms, crt, gemm, integer_check, packed_rows, polynomial, tasks  # noqa: F401
+from privmm.field import bilinear_forms, crt, gemm, ghash, integer_check, packed_rows, polynomial, tasks  # noqa: F401
 from privmm.field.jit import Kernel
 
 

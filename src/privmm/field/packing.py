@@ -44,8 +44,13 @@ def split_codes(words: list[Value]) -> list[Value]:
 
 def store_block(target: Value, codes: list[Value]) -> None:
     """Invert load_block."""
-    for index in range(3):
-        (target + VECTOR_SIZE * index).store(codes[index] | codes[3] >> 4 * index << 12)
+    for index, words in enumerate(join_codes(codes)):
+        (target + VECTOR_SIZE * index).store(words)
+
+
+def join_codes(codes: list[Value]) -> list[Value]:
+    """Invert split_codes."""
+    return [codes[index] | codes[3] >> 4 * index << 12 for index in range(3)]
 
 
 def _load_stream_code(source: Value, index: Value) -> Value:
