@@ -18,6 +18,10 @@ Most failures are refusals with another message, or labels that are now undeclar
 
 Of the testers' scripts, only the `--control` runs of `group_attribute_labels_ignored` and `row_ids_of_another_group` are superseded, by rule 3.
 
+A later rerun found that the rule "`--json` always prints one document" had broken the operator's scripts, which took any output of `cluster status --json` for a status, as a monitor might.
+The document of an outage now has `can_run_jobs` and `coordinators` too. Only `down_during_start` stays superseded: it expects an empty output from a stopped cluster.
+`test_down_stops_a_cluster_that_is_starting` covers its bug.
+
 ## Deleted
 
 The rules are those of [the contract](contract.md).

@@ -1,6 +1,7 @@
 """Every path of a command has the right exit status and, with --json, prints exactly one document."""
 
 import json
+import socket
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -52,6 +53,13 @@ def test_each_error_has_its_status_and_one_document(cluster, monkeypatch, error,
     monkeypatch.setattr("privmm.client.Client.list_jobs", Mock(side_effect=error))
     result = CliRunner().invoke(root_group, ["job", "list", "--json"])
     assert (result.exit_code, json.loads(result.stdout)["is_retryable"]) == (exit_code, exit_code == 75)
+
+
+def test_status_of_an_unavailable_cluster_has_the_fields_that_scripts_poll(cluster, run_cli):
+    with socket.create_server(("127.0.0.1", 0)) as silent_server:
+        options = ["--address", f"127.0.0.1:{silent_server.getsockname()[1]}", "--retry-timeout-s", 0.1]
+        status = json.loads(run_cli("cluster", "status", "--json", *options, exit_code=75).stdout)
+    assert (status["can_run_jobs"], status["coordinators"], status["is_retryable"]) == (False, [], True)
 
 
 def test_deadline_and_too_few_workers_are_retryable(cluster, client, run_cli, inputs, monkeypatch):

@@ -21,8 +21,17 @@ from privmm.cli.options import (
     fleet_options,
     json_option,
 )
-from privmm.cli.output import format_size, format_time, print_json, print_line, print_record, print_records
+from privmm.cli.output import (
+    format_size,
+    format_time,
+    print_json,
+    print_json_error,
+    print_line,
+    print_record,
+    print_records,
+)
 from privmm.config import Endpoint
+from privmm.errors import ClusterUnavailableError, classify_error
 
 if TYPE_CHECKING:
     from privmm.client import Client
@@ -160,12 +169,17 @@ def stop_cluster(directory: Path) -> None:
 
 @group.command("status")
 @json_option
-@pass_client
-def show_status(client: "Client", as_json: bool) -> None:
+@pass_target
+def show_status(target: Target, as_json: bool) -> None:
     """Show the problems, batches, coordinators, workers and jobs. Exit with 1 if no job could run."""
     from privmm.cli.cluster_status import print_overview
 
-    overview = client.get_overview(limit=0)
+    try:
+        with target.connect() as client:
+            overview = client.get_overview(limit=0)
+    except ClusterUnavailableError as error:  # A script that polls the status needs no case for an outage.
+        print_json_error(str(error), classify_error(error), can_run_jobs=False, coordinators=[])
+        raise
     if as_json:
         print_json(overview.cluster)
     else:

@@ -47,8 +47,8 @@ def _encode_value(value: Any) -> object:
     return value.item() if hasattr(value, "item") else str(value)
 
 
-def print_json_error(message: str, kind: FailureKind) -> None:
-    print_json({"error": message, "kind": kind.name.lower(), "is_retryable": kind.is_transient})
+def print_json_error(message: str, kind: FailureKind, **fields: object) -> None:
+    print_json({"error": message, "kind": kind.name.lower(), "is_retryable": kind.is_transient} | fields)
 
 
 def print_records(
