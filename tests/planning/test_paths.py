@@ -2,7 +2,7 @@
 
 import pytest
 
-from privmm.planning.cost_model import FleetSummary, LinkRates, estimate_workloads
+from privmm.planning.cost_model import FleetSummary, LinkRates, estimate_workloads, get_peer_setup_time
 from privmm.planning.paths import DIRECT_PATHS, Paths
 from privmm.planning.planner import Factor, Problem, plan_product
 
@@ -63,6 +63,17 @@ def test_on_one_machine_a_probe_counts_only_if_the_cores_were_not_its_limit(cpu_
     fleet = THIN_UPLINK._replace(shared_core_count=32, link_cpu_fraction=cpu_fraction)
     unprobed_choice = plan_product(BATCH, fleet._replace(shard_rates=None))
     assert (plan_product(BATCH, fleet) == unprobed_choice) == is_ignored
+
+
+@pytest.mark.parametrize("data_path", ["peers", "collected"])
+def test_a_small_job_on_a_fixed_peer_path_has_one_stripe(data_path):
+    problem = Problem(Factor(601, 2, 30, 1), Factor(97, 2, 30, 1), 512, 4)
+    fleet = FleetSummary(
+        300, 0, 1e10, 4e8, 1 << 27, 9, 2 << 30, peer_count=300, data_path=data_path, shared_core_count=6
+    )
+    choice = plan_product(problem, fleet)
+    assert choice.layout.block_count == 1
+    assert choice.estimate.healthy_s < get_peer_setup_time(fleet)
 
 
 NIGHT = Problem(Factor(200_000, 2, 30, 40), Factor(4000, 2, 30, 10), 20_000, 4, has_consumer=True)

@@ -67,6 +67,9 @@ _S_PER_PEER_CONNECTION = 3e-3
 """At each end. A batch may start with a handshake between each two workers."""
 _SPOILED_RESULT_COUNT = 2
 """For each shard: the results in transit, which are sent again if a liar's piece is in them."""
+_MAX_SMALL_BATCH_BYTES = 64 << 20
+"""Of its products. On a fixed path, the prices of the setup and of sabotage would give such a batch hundreds
+of cells, which make it slower on every fleet. See journal/audit.md."""
 
 WORKER_CPU_S_PER_BYTE = 2e-9
 """For a byte sent or received, until the workers report their own. See journal/distributor-state.md."""
@@ -298,7 +301,8 @@ def _add_trusted_side(
 ) -> Estimate:
     """`times_s` are those of the workers alone: healthy, swinging and degraded."""
     hostile_usage, extra_s = usage, 0.0
-    if workload.paths != DIRECT_PATHS:
+    is_small = _count_product_bytes(workload) * workload.job_count < _MAX_SMALL_BATCH_BYTES
+    if workload.paths != DIRECT_PATHS and (fleet.data_path == "auto" or not is_small):
         hostile_usage = _add_sabotage(workload, fleet, usage)
         extra_s = get_peer_setup_time(fleet) / workload.job_count
     if fleet.shared_core_count:  # The roles then delay the shards too.
