@@ -49,3 +49,15 @@ On busy cores, 120 of those jobs took 59 s collected and 38 s direct. `auto` now
 The whole check has not run since. On busy cores its two healthy runs took 36 and 47 s, and the first slowed case gave 0.88, which is within that noise. The last worst case is 0.71, against a target of 0.85.
 
 `scheduler/slow_links.py` stays. A cell that outlasts its peers could be moved to another shard instead, but one small job has no peers to compare with.
+
+## Expected failures for these costs
+
+`tests/scheduling/test_known_issues.py` shows six known issues in the simulator, each beside a control that passes. One was larger than its description.
+Where the shards' CPU is the limit, 3 x 4 jobs of 10,000 x 4,000 x 500 on the direct path take:
+
+| Three equal shards | Two | Three, one 2x slower | Three, one 5x slower |
+|---|---|---|---|
+| 112 s | 184 s | 206 s; its capacity allows 134 | 598 s |
+
+So a slow shard is worse than none. The earlier test had an inner dimension of 64, and so many short cells and almost no shares.
+False stall reports also occur on the direct path: none with workers of 1e7 multiply-adds a second, where the peer paths give 17, but thousands at 1e6.

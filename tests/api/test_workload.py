@@ -171,3 +171,27 @@ def test_time_left_is_within_a_quarter_after_a_quarter_of_a_steady_batch(sizes, 
         meter.add_sample(now, status, [job])
         if now >= end_s / 4:
             assert meter.estimate_end(bottleneck).remaining_s == pytest.approx(end_s - now, rel=0.25, abs=2)
+
+
+@pytest.mark.parametrize(
+    "overhead_s",
+    [
+        0,
+        pytest.param(
+            2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts only MACs")
+        ),
+    ],
+)
+def test_time_left_is_within_a_quarter_after_the_smallest_products(overhead_s):
+    """One MAC takes a second, and each product overhead_s more. The first half of them has one MAC each."""
+    sizes = [1] * 20 + [9] * 20
+    meter = BatchMeter(create_status(1))
+    for count in range(21):
+        now = count * (1 + overhead_s)
+        meter.computed_macs = count
+        status = create_status(
+            1, succeeded_count=count, finished_macs=count, remaining_macs=sum(sizes[count:])
+        )
+        meter.add_sample(now, status, [])
+    expected_s = sum(size + overhead_s for size in sizes[20:])
+    assert meter.estimate_end("workers").remaining_s == pytest.approx(expected_s, rel=0.25)
