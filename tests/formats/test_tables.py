@@ -4,6 +4,8 @@ from decimal import Decimal
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from privmm.client.formats import open_source, parquet, spools, tables
@@ -129,11 +131,15 @@ def test_wide_parquet_is_read_in_bands(tmp_path, monkeypatch, max_memory_bytes, 
 
 
 @pytest.mark.parametrize(
-    ("dtype", "fill_value", "spooled_dtype"),
-    [("float32", None, "float32"), ("float32", 0.1, "float64"), ("float64", None, "float64")],
+    ("dtype", "fill_value", "spooled_dtypes"),
+    [
+        ("float32", None, ["float32"]),
+        ("float32", 0.1, ["float32", "float64"]),  # Only the first band has a filled cell.
+        ("float64", None, ["float64"]),
+    ],
 )
 def test_wide_parquet_is_spooled_as_float32_only_if_that_is_exact(
-    tmp_path, monkeypatch, dtype, fill_value, spooled_dtype
+    tmp_path, monkeypatch, dtype, fill_value, spooled_dtypes
 ):
     dtypes, store_array = set(), spools.Spool.store_array
     monkeypatch.setattr(
@@ -145,7 +151,28 @@ def test_wide_parquet_is_spooled_as_float32_only_if_that_is_exact(
     with open_source(tmp_path / "a.parquet", converter=FloatConverter(), fill_missing=fill_value) as source:
         [block] = source.iterate_blocks(5)
     np.testing.assert_array_equal(block, np.nan_to_num(values.astype(float), nan=0.1), strict=True)
-    assert dtypes == {np.dtype(spooled_dtype)}
+    assert dtypes == set(map(np.dtype, spooled_dtypes))
+
+
+@pytest.mark.parametrize(
+    ("dtype", "value", "message"),
+    [
+        (np.float32, np.nan, "missing value"),
+        (np.float32, np.inf, "not finite"),
+        (np.float32, -np.inf, "not finite"),
+        (np.float64, -1e101, "beyond 1e"),
+    ],
+)
+def test_invalid_float_in_a_band_of_wide_parquet_is_located(tmp_path, dtype, value, message):
+    values = np.ones((5, 300), dtype)
+    values[3, 200] = value
+    table = pa.table({f"x{index}": column for index, column in enumerate(values.T)})  # NaN is not null.
+    pq.write_table(table, tmp_path / "wide.parquet")
+    with (
+        open_source(tmp_path / "wide.parquet", converter=FloatConverter()) as source,
+        pytest.raises(InvalidInputError, match=f"row 3, column 200 .*{message}"),
+    ):
+        list(source.iterate_blocks(5))
 
 
 def test_wide_parquet_with_a_nested_column_or_no_rows(tmp_path):

@@ -140,7 +140,7 @@ def open_parquet(status: FileStatus, options: ReadSettings, resources: ExitStack
                 for batch in arrow_reader.iter_batches(height, [group_index], indexes, use_threads=False):
                     batch_rows, row = range(row, row + batch.num_rows), row + batch.num_rows
                     block = layout.convert_rows(converter, batch_rows, partial(get_values, batch), columns)
-                    yield block.astype(np.float32) if is_narrow else block
+                    yield block.astype(np.float32, copy=False) if is_narrow else block
                     if reader.sample_row_count and row >= rows.stop:
                         break
 

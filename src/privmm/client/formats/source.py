@@ -109,6 +109,7 @@ class MatrixReader:
         values: NDArray[Any],
         first_row: int,
         column_indexes: list[int] | None = None,
+        is_spooled: bool = False,
     ) -> IntegerBlock:
         def locate(row: int, column: int) -> str:
             row += first_row
@@ -119,7 +120,7 @@ class MatrixReader:
 
         if self.substitutes:
             values = self.substitutes.replace_cells(values, column_indexes or slice(None))
-        return converter.convert_block(values, locate)
+        return (converter.convert_spooled_block if is_spooled else converter.convert_block)(values, locate)
 
 
 class MatrixSource:

@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Generator, Iterable
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import msgspec
@@ -68,20 +68,20 @@ class TableLayout:
         get_values: Callable[[list[int], np.dtype[Any]], NDArray[Any]],
         band: range | None = None,
     ) -> IntegerBlock:
-        """Convert one batch, or its `band` of value columns.
+        """Convert one batch, or its `band` of value columns, which the caller spools.
 
         get_values returns the given table columns, with missing values masked.
         """
-        band = band or range(self.reader.column_count)
-        block = np.zeros((len(rows), len(band)), converter.dtype)
+        is_spooled, band = band is not None, band or range(self.reader.column_count)
+        create_block = cache(lambda: np.zeros((len(rows), len(band)), converter.dtype))
         for dtype, group in self.groups.items():
             if columns := group[bisect_left(group, band.start) : bisect_left(group, band.stop)]:
                 values = get_values([self.reader.value_indexes[column] for column in columns], dtype)
-                part = self.reader.convert_block(converter, values, rows.start, columns)
+                part = self.reader.convert_block(converter, values, rows.start, columns, is_spooled)
                 if len(columns) == len(band):
                     return part
-                block[:, _get_column_index(columns, band.start)] = part
-        return block
+                create_block()[:, _get_column_index(columns, band.start)] = part
+        return create_block()
 
 
 class ArrowLayout(TableLayout):

@@ -191,6 +191,10 @@ class ValueConverter:
         """`values` are the floats nearest to cells of text."""
         return self.convert_block(values, locate)
 
+    def convert_spooled_block(self, values: NDArray[Any], locate: CellLocator) -> NDArray[Any]:
+        """Like `convert_block`, but the result may have any order, and a narrower dtype."""
+        return self.convert_block(values, locate)
+
     def get_exactness(self) -> Exactness:
         """Of the values converted so far."""
         return Exactness(not self.max_rounding_error)
@@ -222,6 +226,13 @@ class FloatConverter(ValueConverter):
             self.are_reprs_exact = False
         return self.convert_parsed_block(values, locate)
 
+    def convert_spooled_block(self, values: NDArray[Any], locate: CellLocator) -> NDArray[Any]:
+        is_float = type(values) is np.ndarray and values.dtype in (np.float32, np.float64)
+        if not (is_float and _measure_magnitude(values) <= MAX_FLOAT_MAGNITUDE):
+            return self.convert_block(values, locate)
+        self.has_seen_decimal_dtype, self.are_reprs_exact = True, False
+        return values
+
     def convert_parsed_block(self, values: NDArray[Any], locate: CellLocator) -> NDArray[Any]:
         if np.ma.is_masked(values):
             return super().convert_block(values, locate)  # Raises the error that names the cell.
@@ -230,8 +241,7 @@ class FloatConverter(ValueConverter):
             self.has_seen_decimal_dtype = True
         if values.dtype.kind in "biuf" and values.itemsize <= 8:
             block = values.astype(np.float64, order="C")
-            magnitude = max(block.max(initial=0), -block.min(initial=0))
-            if magnitude <= MAX_FLOAT_MAGNITUDE:
+            if (magnitude := _measure_magnitude(block)) <= MAX_FLOAT_MAGNITUDE:
                 if values.dtype.kind != "f" and magnitude >= 2.0**53:
                     self.record_rounding_error(magnitude * 2.0**-53)
                     self.are_reprs_exact = False
@@ -257,6 +267,11 @@ class FloatConverter(ValueConverter):
         if self.are_reprs_exact and Fraction(repr(float(number))) != number:
             self.are_reprs_exact = False
         return float(number)
+
+
+def _measure_magnitude(values: NDArray[Any]) -> float:
+    """Return NaN if a value is NaN."""
+    return float(max(values.max(initial=0), -values.min(initial=0)))
 
 
 def _parse_rational(value: object, locate: CellLocator, row: int, column: int) -> int | Fraction:
