@@ -39,7 +39,7 @@ def get_remaining_s(table, message):
         deadline = cell.get_deadline(cell.collectors[prime_index], now)
     else:
         times = (cell._pending[name].forwarded_at for name in message.part_hashes if name in cell._pending)
-        deadline = min(times, default=math.inf) + table.timing.get_push_timeout_s(cell._transfer_s, now)
+        deadline = min(times, default=math.inf) + cell.get_push_timeout_s(now)
     return deadline - now if deadline < math.inf else 0.0
 
 

@@ -182,10 +182,10 @@ def test_a_collector_that_starts_fast_and_stalls_makes_no_other_late():
 
 def test_the_latency_of_a_tiny_result_does_not_lengthen_later_timeouts():
     cell = Cell(width=1).fill()
-    initial_timeout_s = cell.table.timing.get_push_timeout_s(0, cell.clock.now)
+    initial_timeout_s = cell.cell.get_push_timeout_s(cell.clock.now)
     cell.clock.run_until(lambda: False, 0.1)
     assert cell.send_payload(0) and cell.send_payload(1)
-    assert cell.table.timing.get_push_timeout_s(0, cell.clock.now) <= initial_timeout_s
+    assert cell.cell.get_push_timeout_s(cell.clock.now) <= initial_timeout_s
 
 
 @pytest.mark.parametrize("is_forged", [False, True])
@@ -225,15 +225,16 @@ def test_the_slow_collectors_of_many_cells_are_no_sign_of_congestion():
         timing.add_reply(str(index), reply := Reply(0.0, deque([10**6])))
         if index % 2:
             reply.received_bytes, reply.ended_at = reply.expected_sizes.pop(), 0.01
-    assert timing.get_usual_s(10**6, 1000.0) == pytest.approx(0.01)
+    assert timing.get_usual_s(10**6, 0.0, 1000.0) == pytest.approx(0.01)
 
 
-def test_new_requests_do_not_shorten_the_timeout_of_a_reply_in_transit():
+@pytest.mark.parametrize("new_request_count", [8, 12, 40])
+def test_new_requests_do_not_shorten_the_timeout_of_a_reply_in_transit(new_request_count):
     timing = CollectorTiming()
     for index in range(4):
         timing.add_reply(str(index), reply := Reply(0.0, deque([10**6] * 20), received_bytes=10**7))
     deadline = timing.get_reply_deadline(reply, 5.0)
-    for index in range(4, 12):
+    for index in range(4, 4 + new_request_count):
         timing.add_reply(str(index), Reply(5.0, deque([10**6] * 30)))
     assert timing.get_reply_deadline(reply, 5.0) == deadline > 5
 
@@ -243,11 +244,11 @@ def test_a_collector_that_reports_its_parts_late_lengthens_no_timeout_and_is_cha
     authors = cell.authors[:RECOVERY_THRESHOLD]
     for author in authors:
         cell.push_parts(author, reporters=[cell.collectors[0]] * 2)
-    timeout_s = cell.table.timing.get_push_timeout_s(0, 0)
+    timeout_s = cell.cell.get_push_timeout_s(0)
     cell.clock.run_until(lambda: False, 0.4)
     report = messages.PartsHeld(cell.ids[1], {author.key: HASH for author in authors})
     cell.table.receive_message(cell.collectors[1], report, None)
-    assert cell.table.timing.get_push_timeout_s(0, 0) == timeout_s
+    assert cell.cell.get_push_timeout_s(0) == timeout_s
     assert cell.cell.delays_s == pytest.approx({"1": 0, "2": 0.4})
 
 

@@ -22,7 +22,7 @@ def fill_window(window):
 def create_window(worker_count):
     """Return a window of 1 MiB, and the sessions of its fleet."""
     window, sessions = SendWindow(random.Random(0)), [Session(1 + index) for index in range(worker_count)]
-    window.set_rates(1e6, 1e9, sessions)
+    window.set_rates(2e7, 1e9, sessions)
     return window, sessions
 
 
@@ -37,6 +37,13 @@ def test_silent_workers_do_not_hold_the_window():
     window, _ = create_window(0)
     fill_window(window)
     assert not window.poll(1)
+
+
+def test_a_tile_counts_for_twice_the_time_of_the_window_on_a_slow_link():
+    window, _ = create_window(0)
+    window.set_rates(2 * TILE_BYTES, 1e9, [])
+    fill_window(window)
+    assert window.poll(1.9) and not window.poll(2.1)
 
 
 def send_until_blocked(window, recipients, frozen, now, tile_bytes=300_000):

@@ -19,6 +19,12 @@ def test_behind_a_thin_uplink_both_peer_paths_are_chosen_and_move_under_twice_th
     assert choice.estimate.share_bytes + choice.estimate.piece_bytes < 2 * PRODUCT_BYTES
 
 
+def test_an_idle_fleet_gets_a_collected_code_with_a_large_recovery_threshold():
+    choice = plan_product(BATCH, THIN_UPLINK)
+    assert choice.workload.code.recovery_threshold > 0.6 * THIN_UPLINK.usable_count
+    assert choice.estimate.peer_bytes < 6 * PRODUCT_BYTES
+
+
 @pytest.mark.parametrize(
     ("problem", "changes"),
     [
@@ -83,8 +89,12 @@ NIGHT_FLEET = FleetSummary(
 
 
 @pytest.mark.parametrize("macs_per_second", [6.4e10, 1.28e11, 2.56e11])
-def test_the_night_is_dealt_and_collected_with_a_code_that_waits_for_no_slow_worker(macs_per_second):
-    workload = plan_product(NIGHT, NIGHT_FLEET._replace(macs_per_second=macs_per_second)).workload
+@pytest.mark.parametrize("shard_rates", [NIGHT_FLEET.shard_rates, LinkRates(3e7, 4e7, 4e7)])
+def test_the_night_is_dealt_and_collected_with_a_code_that_waits_for_no_slow_worker(
+    macs_per_second, shard_rates
+):
+    fleet = NIGHT_FLEET._replace(macs_per_second=macs_per_second, shard_rates=shard_rates)
+    workload = plan_product(NIGHT, fleet).workload
     assert workload.paths == Paths(is_dealt=True, is_collected=True)
     assert workload.code.recovery_threshold <= 135 + 135 / 3
 

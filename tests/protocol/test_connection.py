@@ -1,5 +1,6 @@
-"""The frame parser, on a transport without a socket."""
+"""The frame parser, on a transport without a socket, and the count of a socket's bytes in transit."""
 
+import contextlib
 import random
 import socket
 import struct
@@ -12,6 +13,7 @@ from privmm.protocol import messages
 from privmm.protocol.connection import Connection, encode_frame
 from privmm.protocol.messages import MAX_SHARE_COUNT
 from privmm.protocol.specs import WorkerStatus
+from tests.waiting import wait_until_async
 
 STATUS = WorkerStatus(1 << 30, 0, 1, 1e9, 1e8)
 DISCARDED_CELL_ID = 13
@@ -156,3 +158,22 @@ async def test_peer_that_never_reads_is_disconnected():
     sender.transport.get_write_buffer_size.return_value = sender.max_write_buffer_bytes + 1
     sender.send_payload(messages.Piece(2), memoryview(b"abc"))
     assert not sender.is_open
+
+
+async def test_unsent_bytes_are_in_transit_unless_the_receive_window_is_closed():
+    """TCP_CORK leaves bytes unsent while the window is open, as a drop in the local interface queue does."""
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as sender,
+    ):
+        connection = RecordingConnection()
+        connection._tcp_socket, connection.transport.get_write_buffer_size.return_value = sender, 0
+        sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        sender.sendall(bytes(100))
+        byte_count = connection.get_bytes_in_transit()
+        assert byte_count == 100 or connection.get_segment_counts()[1], "a cork lasts only 200 ms"
+        sender.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                sender.send(bytes(1 << 20))
+        await wait_until_async(lambda: connection.get_bytes_in_transit() == 0)

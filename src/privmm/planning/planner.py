@@ -41,6 +41,9 @@ _LARGE_RECOVERY_FRACTIONS = (0.75, 0.72, 0.69, 0.66, 0.63, 0.6)
 The rest of the fleet is slack for a malicious tenth and for reclaimed workers."""
 _MAX_COLLECTED_RECOVERY_FRACTION = 0.6
 """A larger R saves a collected plan few bytes, and every cell would wait for many slow workers."""
+_IDLE_FLEET_FACTOR = 6
+"""That limit does not apply if the trusted side's time is this many times the workers'. The factor is large
+because a probe of busy coordinators can overestimate their time severalfold."""
 _SHORTLIST_LENGTH = 40
 """Peer paths are priced for the codes of this many cheapest direct plans, and of as many with the least
 worker time. All codes would block the leader's loop for longer than its heartbeats allow."""
@@ -261,17 +264,11 @@ def _estimate_candidates(
     `shortlist` limits the codes and their values of `transposed`.
     """
     orientations = (problem.previous.a.transposed,) if problem.previous else (False, True)
-    max_collected_count = max(
-        get_min_recovery_threshold(problem.left.mask_count, problem.right.mask_count),
-        _MAX_COLLECTED_RECOVERY_FRACTION * fleet.planned_count,
-    )
-    kept_codes = problem.list_kept_codes()
     candidates = [
         candidate
         for transposed in orientations
         for code in _iterate_codes(transposed, problem, fleet)
         if shortlist is None or (code, transposed) in shortlist
-        if not paths.is_collected or code.recovery_threshold <= max_collected_count or code in kept_codes
         for group_factor in ((1, _SLOW_LINK_GROUP_FACTOR) if is_b_awaited else (1,))
         for part_factor in ((1,) if transposed or _fits_cache(code, problem, fleet) else _PART_FACTORS)
         for candidate in _iterate_candidates(
@@ -291,7 +288,19 @@ def _estimate_candidates(
         for item in candidates
     ]
     estimates = estimate_workloads(workloads, fleet) if candidates else []
-    return list(zip(candidates, estimates, strict=True))
+    max_collected_count = max(
+        get_min_recovery_threshold(problem.left.mask_count, problem.right.mask_count),
+        _MAX_COLLECTED_RECOVERY_FRACTION * fleet.planned_count,
+    )
+    kept_codes = problem.list_kept_codes()
+    return [
+        (candidate, estimate)
+        for candidate, estimate in zip(candidates, estimates, strict=True)
+        if not paths.is_collected
+        or candidate.workload.code.recovery_threshold <= max_collected_count
+        or candidate.workload.code in kept_codes
+        or _IDLE_FLEET_FACTOR * estimate.worker_s <= estimate.swinging_s
+    ]
 
 
 def _fits_cache(code: Code, problem: Problem, fleet: FleetSummary) -> bool:

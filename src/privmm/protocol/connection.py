@@ -27,6 +27,7 @@ _TCP_INFO_OUT_OF_ORDER = struct.Struct("=224xI")  # tcpi_rcv_ooopack, which Linu
 _TCP_INFO_PROGRESS = struct.Struct("=3xB20xI28xI")  # tcpi_probes, tcpi_unacked and tcpi_last_ack_recv (ms).
 _TCP_INFO_RTT = struct.Struct("=68xII")  # tcpi_rtt and tcpi_rttvar, in microseconds.
 _TCP_INFO_SEGMENTS = struct.Struct("=100xI52xI")  # tcpi_total_retrans and tcpi_data_segs_out.
+_TCP_INFO_SEND_WINDOW = struct.Struct("=228xI")  # tcpi_snd_wnd, from Linux 5.4 on.
 _TLS_RECORD_BYTES = 1 << 14
 _MAX_WAKEUP_BYTES = 1 << 19
 _DEFERRED_FLUSH_S = 0.5
@@ -123,10 +124,16 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
         return self.transport.get_write_buffer_size()
 
     def get_bytes_in_transit(self) -> int:
-        """Return the bytes that the peer has not acknowledged, or 0 if none of them is in the network."""
+        """Return the bytes that the peer has not acknowledged, or 0 if they wait for its receive window.
+
+        Bytes that this machine's full interface queue has dropped count as unsent, but wait for the link.
+        """
         queued_bytes = self._read_queue_size(termios.TIOCOUTQ)
-        is_in_network = queued_bytes and queued_bytes > self._read_queue_size(_SIOCOUTQNSD)
-        return self.transport.get_write_buffer_size() + queued_bytes if is_in_network else 0
+        is_in_transit = queued_bytes and (
+            queued_bytes > self._read_queue_size(_SIOCOUTQNSD)
+            or self._read_tcp_info(_TCP_INFO_SEND_WINDOW)[0]
+        )
+        return self.transport.get_write_buffer_size() + queued_bytes if is_in_transit else 0
 
     def get_transferred_bytes(self) -> tuple[int, int]:
         """Return how many bytes the kernel has received, and how many the peer has acknowledged."""

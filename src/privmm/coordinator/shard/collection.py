@@ -160,12 +160,16 @@ class CollectedCell:
         """Return when the next answer of `collector` is due."""
         if collector.is_open:
             return self._timing.get_reply_deadline(collector.reply, now)
-        return self._first_offer_at + self._timing.get_open_timeout_s(self._transfer_s, now)
+        return self._timing.get_open_deadline(self._transfer_s, self._first_offer_at, now)
+
+    def get_push_timeout_s(self, now: float) -> float:
+        started_at = min((author.forwarded_at for author in self._pending.values()), default=now)
+        return self._timing.get_push_timeout_s(self._transfer_s, started_at, now)
 
     def check_deadlines(self, now: float) -> None:
         if self.phase in (Phase.CHECKING, Phase.DONE):
             return
-        timeout_s = self._timing.get_push_timeout_s(self._transfer_s, now) if self._pending else 0.0
+        timeout_s = self.get_push_timeout_s(now) if self._pending else 0.0
         late = [author for author in self._pending.values() if now > author.forwarded_at + timeout_s]
         for author in late:
             self._record_pushes(author)
@@ -338,7 +342,7 @@ class CollectedCell:
         self.received_bytes += reply.expected_sizes[0]
         reply.received_bytes += reply.expected_sizes.popleft()
         if not reply.expected_sizes:
-            reply.ended_at, usual_s = now, self._timing.get_usual_s(reply.size_bytes, now)
+            reply.ended_at, usual_s = now, self._timing.get_usual_s(reply.size_bytes, reply.started_at, now)
             self.delays_s[collector.session.key] += max(0.0, now - reply.started_at - usual_s)
         if self.phase is Phase.AUDITING:
             self._audit_part(collector, payload)

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 _MIN_REPLY_TIMEOUT_S, _MIN_PUSH_TIMEOUT_S, _TIMEOUT_FACTOR = 3.0, 0.5, 4
 _SAMPLE_COUNT = 15
 """The scheduler draws collectors at random, so a malicious tenth is rarely the majority of this many."""
+_MAX_REPLY_COUNT = 512
 _MAX_S_PER_BYTE = 1e-5
 """Bounds what such a majority can cause. The bound is lower with fewer samples, where one is more likely."""
 _FRAME_BYTES = 1 << 20
@@ -40,52 +41,56 @@ class Reply:
         return self.received_bytes + (self.expected_sizes[0] if self.expected_sizes else 0)
 
 
-def _get_median_s_per_byte(replies: list[Reply], now: float) -> float:
-    samples = [(min(now, reply.ended_at) - reply.started_at) / reply.due_bytes for reply in replies]
-    return min(statistics.median_low(samples or [0.0]), _MAX_S_PER_BYTE * (len(samples) / _SAMPLE_COUNT) ** 2)
-
-
 class CollectorTiming:
     """Every statistic has one sample for each worker's name, so that no tenth of the workers can set it."""
 
     def __init__(self) -> None:
-        self._replies: dict[str, Reply] = {}
-        """Those of the last requests. Their order does not depend on when the collectors answer."""
+        self._replies = deque[tuple[str, Reply]](maxlen=_MAX_REPLY_COUNT)
+        """With their collectors' names, newest request first. That order does not depend on the answers."""
         self.push_latencies_s: dict[str, float] = {}
         self._outcomes: dict[str, tuple[float, bool]] = {}
         """When each collector's last collection ended, and whether it failed."""
 
     def add_reply(self, name: str, reply: Reply) -> None:
-        self._replies.pop(name, None)
-        self._replies[name] = reply
-        if len(self._replies) > _SAMPLE_COUNT:
-            del self._replies[next(iter(self._replies))]
+        self._replies.appendleft((name, reply))
 
-    def get_usual_s(self, size_bytes: int, now: float) -> float:
-        """Return the time of `size_bytes` at the median rate of the last replies, finished or not.
+    def get_usual_s(self, size_bytes: int, started_at: float, now: float) -> float:
+        """Return the time of `size_bytes` at the median rate of replies, for a wait since `started_at`.
 
-        The age of a reply without a payload is only a lower bound, so it never lowers the median.
+        The age of an unfinished reply is only a lower bound, so the samples are at least half as old as the
+        wait. Otherwise a burst of new requests would make all older replies late.
         """
-        replies = [
-            item for item in self._replies.values() if 4 * item.size_bytes >= min(size_bytes, _FRAME_BYTES)
-        ]
-        started = [reply for reply in replies if reply.received_bytes]
-        return size_bytes * max(_get_median_s_per_byte(replies, now), _get_median_s_per_byte(started, now))
+        samples: dict[str, float] = {}
+        for name, reply in self._replies:
+            if 2 * reply.started_at <= started_at + now and 4 * reply.size_bytes >= min(
+                size_bytes, _FRAME_BYTES
+            ):
+                samples.setdefault(name, (min(now, reply.ended_at) - reply.started_at) / reply.due_bytes)
+            if len(samples) == _SAMPLE_COUNT:
+                break
+        max_s_per_byte = _MAX_S_PER_BYTE * (len(samples) / _SAMPLE_COUNT) ** 2
+        return size_bytes * min(statistics.median_low(samples.values() or [0.0]), max_s_per_byte)
 
     def get_reply_deadline(self, reply: Reply, now: float) -> float:
         """Return when the next payload of `reply` is due."""
-        timeout_s = _MIN_REPLY_TIMEOUT_S + _TIMEOUT_FACTOR * self.get_usual_s(reply.due_bytes, now)
-        return reply.started_at + timeout_s if reply.expected_sizes else math.inf
+        if not reply.expected_sizes:
+            return math.inf
+        usual_s = self.get_usual_s(reply.due_bytes, reply.started_at, now)
+        return reply.started_at + _MIN_REPLY_TIMEOUT_S + _TIMEOUT_FACTOR * usual_s
 
-    def get_push_timeout_s(self, transfer_s: float, now: float) -> float:
+    def get_push_timeout_s(self, transfer_s: float, started_at: float, now: float) -> float:
         """All authors may push at once. `transfer_s` is the time of R parts on a collector's link."""
         latency_s = statistics.median_low(self.push_latencies_s.values() or [_INITIAL_PUSH_LATENCY_S])
-        usual_s = transfer_s + min(latency_s, _MAX_PUSH_LATENCY_S) + self.get_usual_s(_FRAME_BYTES, now)
-        return _MIN_PUSH_TIMEOUT_S + _TIMEOUT_FACTOR * usual_s
+        frame_s = self.get_usual_s(_FRAME_BYTES, started_at, now)
+        return _MIN_PUSH_TIMEOUT_S + _TIMEOUT_FACTOR * (
+            transfer_s + min(latency_s, _MAX_PUSH_LATENCY_S) + frame_s
+        )
 
-    def get_open_timeout_s(self, transfer_s: float, now: float) -> float:
-        """It runs from the cell's first offer. An OpenCollection waits in the same queues as a Forward."""
-        return _MIN_REPLY_TIMEOUT_S + self.get_push_timeout_s(transfer_s, now)
+    def get_open_deadline(self, transfer_s: float, first_offer_at: float, now: float) -> float:
+        """An OpenCollection waits in the same queues as a Forward."""
+        return (
+            first_offer_at + _MIN_REPLY_TIMEOUT_S + self.get_push_timeout_s(transfer_s, first_offer_at, now)
+        )
 
     def record_outcome(self, name: str, has_failed: bool, now: float) -> None:
         self._outcomes[name] = now, has_failed

@@ -25,6 +25,9 @@ _MAX_TRANSFER_S = 0.4
 _MIN_BYTES_PER_SECOND = 1e7
 """A tile no longer counts after _MAX_TRANSFER_S, or after the time that the whole window takes at this rate.
 So workers that are slow or silent, by accident or on purpose, cannot hold a shard below it."""
+_MIN_LINK_FRACTION = 0.5
+"""The same for this fraction of the shard's rate, if that takes longer. A minimum above the link's rate would
+fill the write buffers of all workers, and dealers would time out for the shard's own backlog."""
 _EXEMPTION_S = 5.0
 """A tile that times out, or that a whole window of later tiles overtakes, waits for its worker and not for
 the shard's link. That worker's tiles do not count for this long. At most a tenth of the fleet is exempt."""
@@ -48,7 +51,7 @@ class SendWindow:
         self._exempt_until: dict[Recipient, float] = {}
         self._size_bytes, self._limit_bytes = 0, _MIN_WINDOW_BYTES
         self._poll_interval_s = _MIN_POLL_INTERVAL_S
-        self._is_full = False
+        self._is_full, self._tile_timeout_s = False, _MIN_WINDOW_BYTES / _MIN_BYTES_PER_SECOND
 
     def set_rates(
         self, shard_bytes_per_second: float, link_bytes_per_second: float, sessions: Collection[Recipient]
@@ -60,6 +63,10 @@ class SendWindow:
         transit_s = tile_s + round_trip_s + _MIN_POLL_INTERVAL_S
         size_bytes = int(shard_bytes_per_second * transit_s)
         self._limit_bytes = min(max(size_bytes, _MIN_WINDOW_BYTES), _MAX_WINDOW_BYTES)
+        self._tile_timeout_s = max(
+            min(_MAX_TRANSFER_S, self._limit_bytes / _MIN_BYTES_PER_SECOND),
+            self._limit_bytes / (_MIN_LINK_FRACTION * shard_bytes_per_second),
+        )
         self._max_exempt_count = int(MALICIOUS_FRACTION * len(sessions))
 
     def poll(self, now: float) -> float:
@@ -82,7 +89,7 @@ class SendWindow:
         self._size_bytes += size_bytes
 
     def _update_tiles(self, now: float) -> None:
-        since = now - min(_MAX_TRANSFER_S, self._limit_bytes / _MIN_BYTES_PER_SECOND)
+        since = now - self._tile_timeout_s
         transit_bytes = {s: s.get_bytes_in_transit() for s in {item.session for item in self._tiles}}
         tiles, later_transit_bytes, self._size_bytes = [], 0, 0
         for tile in reversed(self._tiles):  # A connection's bytes in transit are of its latest tiles.
