@@ -11,7 +11,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -33,6 +33,9 @@ _SHAPES = (
 """The row counts, the inner dimension and the column counts of each family."""
 _SHAPE_WEIGHTS = (2, 5, 2)
 _ZERO_PROBABILITY = 0.25
+_PARTS_PROBABILITY = 0.4
+_PARTS = ("0/2", "1/2")
+_RETRYABLE_ERRORS = ("Killed", "ClusterUnavailableError")
 _POLL_INTERVAL_S = 0.01
 _STEP_DURATION_S = 0.003
 
@@ -40,7 +43,10 @@ Interruption = Callable[[subprocess.Popen[bytes]], None]
 
 
 class BatchUser:
-    """Not thread-safe. A batch is run again until a run returns its summary."""
+    """Not thread-safe. A batch is run again until a run returns its summary.
+
+    Some batches run in two parts with `consumer` and `completed_pairs`. Only the first part is interrupted.
+    """
 
     def __init__(
         self, session: Session, history: History, profile_path: Path, directory: Path, scale: float
@@ -48,25 +54,25 @@ class BatchUser:
         self.cycle_count = 0
         self._session, self._random, self._history = session, session.random, history
         self._profile_path, self._directory, self._scale = profile_path, directory, scale
-        self._process: subprocess.Popen[bytes] | None = None
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        self._parts: Sequence[str | None] = [None]
+        """Of the current batch."""
 
     def close(self) -> None:
-        if self._process:
-            with self._process:
-                self._process.kill()
-            self._process = None
+        for index in list(self._processes):
+            self._close_process(index)
 
     def run_cycles(self, stop: threading.Event, gate: Gate, kill_probability: float) -> None:
         with contextlib.closing(self):
             while not stop.is_set():
                 is_killed = self._random.random() < kill_probability
                 [shapes] = self._random.choices(_SHAPES, _SHAPE_WEIGHTS)
-                with gate.enter_cycle(), self._create_batch(shapes) as directory:
+                with gate.enter_cycle(), self._create_batch(shapes, _PARTS_PROBABILITY) as directory:
                     self._finish_batch(directory, subprocess.Popen.kill if is_killed else None)
                 self.cycle_count += 1
 
     def run_interrupted_batch(self, interrupt: Interruption) -> None:
-        with contextlib.closing(self), self._create_batch(_SHAPES[-1]) as directory:
+        with contextlib.closing(self), self._create_batch(_SHAPES[-1], _PARTS_PROBABILITY) as directory:
             self._finish_batch(directory, interrupt)
 
     def run_rolled_back_batch(
@@ -107,16 +113,17 @@ class BatchUser:
             _stop_process(process)
 
     @contextlib.contextmanager
-    def _create_batch(self, shapes: Any) -> Iterator[Path]:
+    def _create_batch(self, shapes: Any, parts_probability: float = 0.0) -> Iterator[Path]:
+        self._parts = _PARTS if self._random.random() < parts_probability else [None]
         directory = self._directory / self._session.create_job_id()
         outputs = self._write_inputs(directory, *shapes)
-        self._history.record_fact("batch", name=directory.name, outputs=outputs)
+        self._history.record_fact("batch", name=directory.name, outputs=outputs, part_count=len(self._parts))
         yield directory
         shutil.rmtree(directory)
 
     def _finish_batch(self, directory: Path, interrupt: Interruption | None) -> None:
         trigger = self._random.choice(["*.tmp", "*.tmp", "*.npy", ".privmm-batch-*"])
-        while self._run_batch(directory, interrupt, trigger) in ("Killed", "ClusterUnavailableError"):
+        while self._run_batch(directory, interrupt, trigger) in _RETRYABLE_ERRORS:
             interrupt = None
 
     def _run_batch(self, directory: Path, interrupt: Interruption | None, trigger: str) -> str | None:
@@ -146,31 +153,55 @@ class BatchUser:
     def _run_consumer(
         self, event: Event, directory: Path, interrupt: Interruption | None, trigger: str
     ) -> None:
-        """Call `interrupt` once a file of the output directory matches `trigger`."""
+        """Run all parts at once. The event gets the sum of their summaries, or the most severe error."""
         command = [sys.executable, "-m", "audit.consumer", str(self._profile_path)]
-        process = self._process = self._process or subprocess.Popen(
-            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
-        )
-        assert process.stdin
+        for index, part in enumerate(self._parts):
+            if index not in self._processes:
+                self._processes[index] = subprocess.Popen(
+                    command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+                )
+            stdin = self._processes[index].stdin
+            assert stdin
+            stdin.write(json.dumps([str(directory), part]).encode() + b"\n")
+        answers = [
+            self._read_answer(event, index, directory, None if index else interrupt, trigger)
+            for index in range(len(self._parts))
+        ]
+        if errors := [answer for answer in answers if "error" in answer]:
+            answer = min(errors, key=lambda answer: answer["error"] in _RETRYABLE_ERRORS)
+            event.error, event.message = answer["error"], answer.get("message", "")
+            return
+        summaries = [answer["summary"] for answer in answers]
+        event.reply = summaries[0] | {
+            "succeeded_count": sum(summary["succeeded_count"] for summary in summaries),
+            "failures": {name: cause for item in summaries for name, cause in item["failures"].items()},
+        }
+
+    def _read_answer(
+        self, event: Event, index: int, directory: Path, interrupt: Interruption | None, trigger: str
+    ) -> dict[str, Any]:
+        """Call `interrupt` once a file of the output directory matches `trigger`."""
+        process, is_interrupted = self._processes[index], False
         assert process.stdout
-        process.stdin.write(f"{directory}\n".encode())
         deadline = time.monotonic() + self._session.timeout_s
         while not select.select([process.stdout], [], [], _POLL_INTERVAL_S)[0]:
-            if interrupt and any((directory / "output").glob(trigger)):
+            if interrupt and not is_interrupted and any((directory / "output").glob(trigger)):
                 event.request["trigger"] = trigger
                 interrupt(process)
-                interrupt, deadline = None, time.monotonic() + self._session.timeout_s
+                is_interrupted, deadline = True, time.monotonic() + self._session.timeout_s
             if time.monotonic() > deadline:
                 self._history.record_fact("timeout", call="batch_run", cause="no summary", **event.request)
                 raise SessionTimeoutError(f"batch {directory.name} did not end within timeout_s")
         line = process.stdout.readline()
-        answer = json.loads(line) if line.endswith(b"\n") else {}
-        event.reply, event.error = answer.get("summary"), answer.get("error")
-        event.message = answer.get("message", "")
-        if not answer:
-            event.error = "Killed" if "trigger" in event.request and process.wait() < 0 else "Crashed"
-        if "trigger" in event.request or not answer:
-            self.close()
+        has_answer = line.endswith(b"\n")
+        is_killed = is_interrupted and not has_answer and process.wait() < 0
+        if is_interrupted or not has_answer:
+            self._close_process(index)
+        return json.loads(line) if has_answer else {"error": "Killed" if is_killed else "Crashed"}
+
+    def _close_process(self, index: int) -> None:
+        with self._processes.pop(index) as process:
+            process.kill()
 
     def _record_state(self, directory: Path) -> None:
         """Record the output directory, and what the cluster holds of the batch, while no consumer runs."""

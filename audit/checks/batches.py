@@ -22,13 +22,15 @@ def check_batches(events: Sequence[Event], report: Report) -> None:
     )
     for batch in select_events(events, "batch"):
         name, outputs = batch.request["name"], batch.request["outputs"]
+        has_consumer = batch.request.get("part_count", 1) > 1
         get_digest = functools.cache(functools.partial(_compute_output_digest, outputs))
         for state in states[name]:
-            _check_state(state, get_digest, report)
+            _check_state(state, get_digest, has_consumer, report)
         has_ended = len(runs[name]) == len(states[name]) > 0 and not runs[name][-1].error
         report.require("terminates", has_ended, f"batch {name} never returned a summary")
         if has_ended:
-            _check_end(set(outputs), runs[name][-1], states[name], rollbacks.get(name), report)
+            _check_end(set(outputs), runs[name][-1], states[name], rollbacks.get(name), has_consumer, report)
+        counts.update(batch_in_parts_count=int(has_consumer))
         counts.update(batch_count=1, output_count=len(outputs), rerun_count=max(0, len(runs[name]) - 1))
     report.figures["batches"] = dict(counts)
     for event in select_events(events, "consumer_batch"):
@@ -50,8 +52,8 @@ def _compute_output_digest(outputs: dict[str, object], name: str) -> str:
     return compute_expected_digest(*msgspec.convert(outputs[name], tuple[MatrixSpec, MatrixSpec]))
 
 
-def _check_state(state: Event, get_digest: Callable[[str], str], report: Report) -> None:
-    """These hold after any run, killed or not."""
+def _check_state(state: Event, get_digest: Callable[[str], str], has_consumer: bool, report: Report) -> None:
+    """These hold after any run. A `consumer` may be killed between the end of a job and its file."""
     batch, files = state.request["name"], state.request["files"]
     for name, file in files.items():
         message = f"{name} of batch {batch} has {file['digest']}, not {get_digest(name)}"
@@ -59,7 +61,7 @@ def _check_state(state: Event, get_digest: Callable[[str], str], report: Report)
     for name, job in (state.reply["jobs"] if state.reply else {}).items():
         description = f"the job of {name} in batch {batch}"
         report.require("terminates", job["state"] not in ("failed", "cancelled"), f"{description} failed")
-        if job["state"] == "succeeded":
+        if job["state"] == "succeeded" and not has_consumer:
             has_product = name in files or job["digest"]
             report.require("durable", has_product, f"{description} succeeded, with no file or stored product")
         if job["digest"]:
@@ -67,7 +69,12 @@ def _check_state(state: Event, get_digest: Callable[[str], str], report: Report)
 
 
 def _check_end(
-    names: set[str], run: Event, states: Sequence[Event], rollback: Event | None, report: Report
+    names: set[str],
+    run: Event,
+    states: Sequence[Event],
+    rollback: Event | None,
+    has_consumer: bool,
+    report: Report,
 ) -> None:
     batch, summary, last = run.request["name"], run.reply, states[-1]
     files, cluster = last.request["files"], last.reply or {"state": "absent"}
@@ -86,6 +93,7 @@ def _check_end(
             if rollback and state.start < rollback.start and name not in rollback.request["kept_names"]:
                 continue
             # A consumer records an output before it deletes the job, so only such a file must be kept.
-            if name not in (state.reply["jobs"] if state.reply else ()):
+            # With `completed_pairs`, each file must be kept.
+            if has_consumer or name not in (state.reply["jobs"] if state.reply else ()):
                 message = f"a rerun of batch {batch} wrote {name} again"
                 report.require("resumable", files[name]["written_at"] == file["written_at"], message)

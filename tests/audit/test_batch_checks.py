@@ -85,3 +85,16 @@ def test_violation_is_reported(promise, changes):
 )
 def test_correct_history_passes(changes):
     assert find_violations(changes) == set()
+
+
+@pytest.mark.parametrize(
+    ("first_state", "expected"),
+    [
+        (create_state(2, {}, {"y": {"state": "succeeded", "digest": None}}), set()),
+        (create_state(2, {"x": FILE | {"written_at": 1.2}}, {"x": RUNNING}), {"resumable"}),
+    ],
+)
+def test_batch_in_parts_keeps_exactly_its_completed_pairs(first_state, expected):
+    outputs = dict.fromkeys(("x", "y"), msgspec.to_builtins([A, B]))
+    batch = create_event("batch", 0, name="batch", outputs=outputs, part_count=2)
+    assert find_violations({"batch": batch, "first": first_state}) == expected
