@@ -58,6 +58,12 @@ def add_fleet_options(command: Command) -> Command:
     @click.option("--shards", default=2, type=_COUNT, help="For each coordinator.")
     @click.option("--shard-memory", type=SIZE, help="Default: sized to the machine.")
     @click.option("--data-path", default="auto", type=click.Choice(["direct", "auto", "peers"]))
+    @click.option(
+        "--worker-fault-interval-s",
+        default=FleetOptions.fault_interval_s,
+        type=_POSITIVE,
+        help="The mean time between two background faults of workers.",
+    )
     @functools.wraps(command)
     def call(
         workers: int,
@@ -65,11 +71,15 @@ def add_fleet_options(command: Command) -> Command:
         shards: int,
         shard_memory: int | None,
         data_path: Any,
+        worker_fault_interval_s: float,
         **others: Any,
     ) -> None:
         if workers - max(1, workers // 10) <= 2 * collusion_threshold:
             raise click.UsageError("--workers, less a tenth that lie, must exceed 2 x --collusion-threshold")
-        command(fleet=FleetOptions(workers, collusion_threshold, shards, shard_memory, data_path), **others)
+        fleet = FleetOptions(
+            workers, collusion_threshold, shards, shard_memory, data_path, worker_fault_interval_s
+        )
+        command(fleet=fleet, **others)
 
     return call
 

@@ -1,6 +1,7 @@
 """LocalCluster's nodes. Each worker host is a network namespace. Each coordinator has one, and a tmpfs."""
 
 import contextlib
+import ctypes
 import itertools
 import shutil
 from dataclasses import dataclass
@@ -19,6 +20,7 @@ from privmm.protocol.identity import Role
 DISK_SIZE = "size=50%"
 _PORT = 7000
 _COORDINATOR_COUNT = 3
+_PR_SET_THP_DISABLE = 41
 
 
 @dataclass(frozen=True)
@@ -29,6 +31,14 @@ class FleetOptions:
     shard_memory_bytes: int | None
     data_path: Literal["direct", "auto", "peers"]
     """With `direct`, no worker has a peer port or misbehaves toward its peers."""
+    fault_interval_s: float = 1.25
+    """The mean time between two background faults of workers."""
+
+
+def _disable_huge_pages() -> None:
+    """For this process and its later children. With huge pages, 300 workers need about 50 GiB."""
+    if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (1, 0, 0, 0))):
+        raise OSError(ctypes.get_errno(), "prctl(PR_SET_THP_DISABLE) failed")
 
 
 class AuditCluster:
@@ -36,6 +46,7 @@ class AuditCluster:
 
     def __init__(self, directory: Path, fleet: FleetOptions, worker_host_count: int = 1) -> None:
         worker_count, shard_count = fleet.worker_count, fleet.shard_count
+        _disable_huge_pages()
         self.network, self.fleet = Network(), fleet
         self.directory = directory
         self.profile_path = get_profile_path(directory)

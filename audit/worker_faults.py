@@ -37,6 +37,7 @@ class WorkerFaults:
     ) -> None:
         self._random, self._history = random.Random(f"{seed}/workers"), history
         workers, self._spares, self._share_directory = cluster.workers, cluster.spare_workers, share_directory
+        self._interval_s = cluster.fleet.fault_interval_s
         has_peers = cluster.fleet.data_path != "direct"
         self._lies: tuple[Behavior | PeerBehavior, ...] = (*_LIES, "staggered") if has_peers else _LIES
         self._fault_names = (*_FAULT_NAMES, *PEER_BEHAVIORS) if has_peers else _FAULT_NAMES
@@ -72,7 +73,7 @@ class WorkerFaults:
             client.reinstate_worker(node.name)
 
     def inject_faults(self, monitor: RecoveryMonitor, stop: threading.Event) -> None:
-        while not stop.wait(self._random.uniform(0.5, 2.0)):
+        while not stop.wait(self._interval_s * self._random.uniform(0.4, 1.6)):
             name = self._random.choice(self._fault_names)
             max_count = len(self._honest) // 2 if name == "slow" else self._max_absent_count
             if name in PEER_BEHAVIORS:  # More accusers would stop the peer paths for the rest of the run.
