@@ -17,6 +17,7 @@ import random
 import resource
 import shutil
 import tempfile
+import threading
 import time
 import types
 from pathlib import Path
@@ -42,7 +43,6 @@ from privmm.protocol.peer_messages import DirectoryUpdate, PeerEntry
 from privmm.protocol.specs import ShareSpec
 from privmm.runtime import keep_freed_buffers
 from privmm.testing.throttling import ThrottledPeerConnection
-from privmm.worker.peers.collector import PartStore
 from privmm.worker.peers.roles import PeerRole
 from privmm.worker.share_files import ShareFiles
 
@@ -136,7 +136,7 @@ class Script(PeerRole):
         if isinstance(message, Traffic):
             return np.empty(size_bytes, np.uint8).data
         if not (row := self._part_count % RECOVERY_THRESHOLD):
-            self._parts = PartStore(
+            self._parts = self._worker._collector._create_store(
                 collecting.OpenCollection(0, 0, ROW_COUNT * WIDTH, RECOVERY_THRESHOLD, KEY)
             )
         return self._parts.get_part(row)
@@ -214,8 +214,18 @@ class LoadedWorker(SwingingWorker):
         )
         return piece
 
+    def _get_thread_role(self, thread):
+        pools = {"reader_cpu_ms": self._store._reader, "roles_cpu_ms": self.peers._executor}
+        if thread.name.startswith("privmm-kernel"):
+            return "helper_cpu_ms"
+        return next((name for name, pool in pools.items() if thread in pool._threads), None)
+
     def read_counters(self):
         cpu_ms = {"process_cpu_ms": 1e3 * time.process_time(), "loop_cpu_ms": 1e3 * time.thread_time()}
+        for thread in threading.enumerate():
+            if name := self._get_thread_role(thread):
+                clock = time.pthread_getcpuclockid(thread.ident)
+                cpu_ms[name] = cpu_ms.get(name, 0) + 1e3 * time.clock_gettime(clock)
         return {"period_ms": 1e3 * time.monotonic(), **self.totals, **cpu_ms}
 
 

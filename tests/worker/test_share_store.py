@@ -11,6 +11,7 @@ from privmm.heap import HeapTrimmer
 from privmm.protocol.connection import PeerError
 from privmm.protocol.messages import ShareHeld, ShareLost
 from privmm.protocol.specs import ShareSpec
+from privmm.worker.page_pool import PagePool
 from privmm.worker.share_files import ShareFiles
 from privmm.worker.share_store import ShareStore
 from tests.waiting import wait_until_async
@@ -38,7 +39,12 @@ class Store(ShareStore):
         self.reports = []
         files = ShareFiles(directory, point)
         super().__init__(
-            files, HeapTrimmer(1 << 40), memory_bytes, disk_bytes, self.reports.append, lambda: None
+            files,
+            PagePool(memory_bytes, HeapTrimmer(1 << 40)),
+            memory_bytes,
+            disk_bytes,
+            self.reports.append,
+            lambda: None,
         )
 
     async def receive_share(self, spec):

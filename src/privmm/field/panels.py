@@ -6,13 +6,14 @@ missing last row read as zero. A record has one 32-bit word for each column (tha
 even columns first, then the odd ones. Separating them lets packing and reduction work within 32-bit lanes.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 
 from privmm.field.copying import copy_block
 from privmm.field.jit import Kernel, allocate_aligned, define_subroutine, get_address
-from privmm.field.primes import Residues
+from privmm.field.primes import Bytes, Residues
 from privmm.field.simd import (
     INT16,
     INT16X32,
@@ -60,9 +61,11 @@ class PackedMatrix:
             raise ValueError(f"data must be {size} contiguous bytes for shape {self.shape}")
 
     @classmethod
-    def allocate(cls, shape: tuple[int, int, int]) -> "PackedMatrix":
+    def allocate(
+        cls, shape: tuple[int, int, int], allocate_bytes: Callable[[int], Bytes] = allocate_aligned
+    ) -> "PackedMatrix":
         """Return an aligned matrix with zero padding, whose panels the caller fills."""
-        data = allocate_aligned(_get_data_size(shape))
+        data = allocate_bytes(_get_data_size(shape))
         data[-_PADDING_SIZE:] = 0
         return cls(shape, data.view(np.int16))
 

@@ -28,8 +28,9 @@ from privmm.worker.budgets import choose_budgets
 from privmm.worker.busy_time import BusyMeter
 from privmm.worker.connector import Connector, CoordinatorConnection
 from privmm.worker.meters import LinkMeter, TrafficCostMeter
+from privmm.worker.page_pool import PagePool
 from privmm.worker.peers.author import Author
-from privmm.worker.peers.collector import Collector
+from privmm.worker.peers.collector import Collector, PartStore
 from privmm.worker.peers.dealer import Dealer
 from privmm.worker.peers.network import WorkerNetwork
 from privmm.worker.peers.recipient import Recipient
@@ -52,12 +53,16 @@ class Worker:
         self._loop = asyncio.get_running_loop()
         self._budgets = choose_budgets(config)
         self._heap = HeapTrimmer(self._budgets.process_memory_bytes)
+        share_bytes = self._budgets.share_memory_bytes
+        role_bytes = get_role_memory_bytes(share_bytes)
+        self._pool = PagePool(share_bytes + role_bytes, self._heap)
+        allocate_bytes = self._pool.allocate_buffer
         self.point = load_identity(config.credential_directory).point
         self.connector = Connector(config, self.create_connection, self._register_with_scheduler)
         self._store = ShareStore(
             ShareFiles(config.cache_directory, self.point),
-            self._heap,
-            self._budgets.share_memory_bytes,
+            self._pool,
+            share_bytes,
             self._budgets.disk_bytes,
             self.send_report,
             lambda: self._state.start_tasks(),
@@ -69,10 +74,10 @@ class Worker:
         self.link, self._traffic_cost = LinkMeter(), TrafficCostMeter()
         self._busy_time = BusyMeter(time.monotonic())
         self.peers = self.network_type(config, self.connector.shards, self._traffic_cost)
-        self.peers.add_role(Dealer(self.peers, self._budgets.share_memory_bytes))
-        self.peers.add_role(Recipient(self.peers, self, self._budgets.share_memory_bytes, random.Random()))
+        self.peers.add_role(Dealer(self.peers, share_bytes))
+        self.peers.add_role(Recipient(self.peers, self, share_bytes, random.Random(), allocate_bytes))
         self.peers.add_role(Author(self.peers, self._state))
-        self._collector = Collector(self.peers, get_role_memory_bytes(self._budgets.share_memory_bytes))
+        self._collector = Collector(self.peers, role_bytes, lambda item: PartStore(item, allocate_bytes))
         self.peers.add_role(self._collector)
         self._is_draining = self._has_probed_link = False
         self._is_refused = asyncio.Event()
@@ -258,6 +263,8 @@ class Worker:
             idle_delay_s = 0.1 + -(time.time() + 0.1) % messages.IDLE_STATUS_INTERVAL_S
             await asyncio.sleep(messages.STATUS_INTERVAL_S if self._state.tasks else idle_delay_s)
             self._report_busy_time()
+            if not self._state.tasks:
+                self._pool.release_pages()
 
     def _report_busy_time(self, min_interval_s: float = 0.0) -> None:
         if (now := time.monotonic()) >= self._busy_time.interval_started_at + min_interval_s:

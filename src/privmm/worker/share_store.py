@@ -1,24 +1,21 @@
 """The contents of a worker's shares, in the form that the kernel reads. A ShareCache decides which stay."""
 
 import asyncio
-import contextlib
-import mmap
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from privmm.field.gemm import PackedMatrix
-from privmm.field.primes import Bytes, Residues
+from privmm.field.primes import Residues
 from privmm.field.tasks import unpack_tile
-from privmm.heap import HeapTrimmer
 from privmm.protocol.commands import Message
 from privmm.protocol.connection import PeerError
 from privmm.protocol.specs import ShareSpec
+from privmm.worker.page_pool import PagePool
 from privmm.worker.share_cache import CachedShare, ShareCache
 from privmm.worker.share_files import ShareFiles, delete_share_files, get_unpacked_size
 
-_MIN_MAPPED_BYTES = 8 << 20
 _READER_COUNT = 2
 """A small share then does not wait for a large one, and an idle core helps to unpack."""
 
@@ -27,13 +24,13 @@ class ShareStore:
     def __init__(
         self,
         files: ShareFiles,
-        heap: HeapTrimmer,
+        pool: PagePool,
         memory_bytes: int,
         disk_bytes: int,
         send_report: Callable[[Message], None],
         on_usable_share: Callable[[], None],
     ) -> None:
-        self._files, self._heap, self._loop = files, heap, asyncio.get_running_loop()
+        self._files, self._pool, self._loop = files, pool, asyncio.get_running_loop()
         self._reader, self._writer = ThreadPoolExecutor(_READER_COUNT), ThreadPoolExecutor(1)
         self._prefetcher = ThreadPoolExecutor(1)
         sizes = {key: get_unpacked_size(size_bytes) for key, size_bytes in files.list_sizes().items()}
@@ -60,12 +57,10 @@ class ShareStore:
     # The ShareCache's storage.
 
     def allocate_buffer(self, spec: ShareSpec) -> Residues | PackedMatrix:
-        if spec.resident_bytes >= _MIN_MAPPED_BYTES:
-            self._heap.trim_if_needed(spec.resident_bytes)
         if spec.side == "a":
-            values = _allocate_bytes(spec.resident_bytes).view(np.int16)
+            values = self._pool.allocate_buffer(spec.resident_bytes).view(np.int16)
             return values.reshape(spec.prime_count, spec.width, spec.inner)
-        return PackedMatrix.allocate((spec.prime_count, spec.inner, spec.width))
+        return PackedMatrix.allocate((spec.prime_count, spec.inner, spec.width), self._pool.allocate_buffer)
 
     def write_share(self, share: CachedShare) -> None:
         write = self._loop.run_in_executor(
@@ -82,16 +77,6 @@ class ShareStore:
 
     def delete_file(self, sharing_id: str) -> None:
         self._writer.submit(self._files.delete_share, sharing_id)
-
-
-def _allocate_bytes(size_bytes: int) -> Bytes:
-    """A large buffer is a mapping of its own, since the heap would keep its pages after an eviction."""
-    if size_bytes < _MIN_MAPPED_BYTES:
-        return np.empty(size_bytes, np.uint8)
-    mapping = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
-    with contextlib.suppress(OSError):  # The kernel may lack transparent huge pages.
-        mapping.madvise(mmap.MADV_HUGEPAGE)
-    return np.frombuffer(mapping, np.uint8)
 
 
 def _get_values(share: CachedShare) -> Residues:

@@ -12,9 +12,10 @@ from typing import Any
 import numpy as np
 
 from privmm.coding.pads import split_residues
+from privmm.field.jit import allocate_aligned
 from privmm.field.packed_rows import RowCombiner
 from privmm.field.polynomial import build_interpolation_matrix
-from privmm.field.primes import get_packed_size
+from privmm.field.primes import Bytes, get_packed_size
 from privmm.planning.memory import get_collection_bytes
 from privmm.protocol import collecting_messages as messages
 from privmm.protocol.commands import Message
@@ -33,11 +34,13 @@ _Reply = tuple[Message, Callable[[], Any]]
 class PartStore:
     """The parts of one collection, by row. The simulator replaces it."""
 
-    def __init__(self, command: messages.OpenCollection) -> None:
+    def __init__(
+        self, command: messages.OpenCollection, allocate_bytes: Callable[[int], Bytes] = allocate_aligned
+    ) -> None:
         self._prime_index = command.prime_index
         part_bytes = get_packed_size(command.residue_count)
         size_bytes = get_collection_bytes(command.recovery_threshold, part_bytes)
-        self._parts = np.empty(size_bytes, np.uint8).reshape(-1, part_bytes)
+        self._parts = allocate_bytes(size_bytes).reshape(-1, part_bytes)
 
     def get_part(self, row: int) -> memoryview:
         part: memoryview = self._parts[row].data

@@ -12,9 +12,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
-import numpy as np
-
 from privmm.coding.dealing import RebuiltTiles, rebuild_tiles
+from privmm.field.jit import allocate_aligned
+from privmm.field.primes import Bytes
 from privmm.planning.memory import get_dealer_memory_bytes, get_role_memory_bytes
 from privmm.protocol import dealing_messages as messages
 from privmm.protocol.commands import Message
@@ -68,9 +68,15 @@ class Recipient(PeerRole):
     message_types = (messages.DealingSealed, messages.CancelDealing, messages.Subshares)
 
     def __init__(
-        self, network: PeerNetwork, store: TileStore, share_memory_bytes: int, generator: random.Random
+        self,
+        network: PeerNetwork,
+        store: TileStore,
+        share_memory_bytes: int,
+        generator: random.Random,
+        allocate_bytes: Callable[[int], Bytes] = allocate_aligned,
     ) -> None:
         self._network, self._store, self._generator = network, store, generator
+        self._allocate_bytes = allocate_bytes
         dealer_bytes = get_dealer_memory_bytes(share_memory_bytes, shard_count=1)
         self._memory_bytes = get_role_memory_bytes(share_memory_bytes) - dealer_bytes
         self._queue = deque[_Dealing]()
@@ -85,7 +91,7 @@ class Recipient(PeerRole):
         self._connected_at = 0.0
 
     def allocate_subshares(self, row_count: int, size_bytes: int) -> Any:
-        return np.empty((row_count, size_bytes), np.uint8)
+        return self._allocate_bytes(row_count * size_bytes).reshape(row_count, size_bytes)
 
     def rebuild_tiles(
         self, sealed: messages.DealingSealed, subshares: Any, points: dict[int, int]
