@@ -26,6 +26,9 @@ _mremap = ctypes.PyDLL(None).mremap
 _mremap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int, ctypes.c_void_p)
 _mremap.restype = ctypes.c_void_p
 
+_Extent = tuple[mmap.mmap, int, int]
+"""A mapping, an offset in it, and that offset's address."""
+
 
 class PagePool:
     """Its buffers and its free pages together stay within `capacity_bytes`, if the buffers alone do."""
@@ -34,8 +37,8 @@ class PagePool:
         self._capacity_bytes, self._heap = capacity_bytes, heap
         self._extent_bytes = _HUGE_PAGE_BYTES * (1 + capacity_bytes // (_MAX_EXTENT_COUNT * _HUGE_PAGE_BYTES))
         self._used_bytes = 0
-        self._freed_sizes, self._free_extents = deque[int](), deque[tuple[mmap.mmap, int, int]]()
-        """Any thread appends to these, when it drops a buffer. An extent is a mapping, offset and address."""
+        self._freed_sizes, self._free_extents = deque[int](), deque[_Extent]()
+        """Any thread appends to these, when it drops a buffer."""
 
     def allocate_buffer(self, size_bytes: int) -> Bytes:
         """Return aligned memory with unspecified contents. It is free once no view of it remains."""
@@ -67,5 +70,9 @@ class PagePool:
                 self._free_extents.clear()
                 return self._map_buffer(size_bytes)
         self._heap.trim_if_needed(size_bytes - moved_count * step)
-        weakref.finalize(storage, self._free_extents.extend, extents)
+        weakref.finalize(storage, self._add_free_extents, extents)
         return storage[start : start + size_bytes]
+
+    def _add_free_extents(self, extents: list[_Extent]) -> None:
+        if (len(self._free_extents) + len(extents)) * self._extent_bytes <= self._capacity_bytes:
+            self._free_extents.extend(extents)
