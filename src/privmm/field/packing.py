@@ -210,7 +210,7 @@ def sample_residues(random_bytes: Bytes, prime_index: int, out: Residues) -> int
     Candidates are disjoint 12-bit fields of `random_bytes`, and one is accepted if it is below the prime, so
     uniform bytes give exactly uniform, independent residues. The bytes are read as packed blocks while a
     whole block remains and fits `out`, and then as a bit stream. So the result depends on out.size, but not
-    on the CPU.
+    on the CPU. The rest of `out` is unspecified.
     """
     check_array("out", out, np.int16, 1)
     check_output(out, np.int16, out.shape)

@@ -36,7 +36,7 @@ from privmm.field.simd import (
     emit_if,
     emit_loop,
 )
-from privmm.field.tuning import CPU_FEATURES
+from privmm.field.tuning import HAS_VBMI2
 
 PAD_RANGE_LENGTH = 1 << 12
 SPARE_COUNT = 192
@@ -48,7 +48,6 @@ _FIRST_COUNTER = 2  # As in GCM.
 # A stream's state holds its round keys, the address of its next spare, and the valid spares of its range.
 _CURSOR_OFFSET, _SPARES_OFFSET = ROUND_KEYS_SIZE, 256
 STATE_SIZE = _SPARES_OFFSET + 2 * SPARE_COUNT + VECTOR_SIZE
-_HAS_EXPAND = "+avx512vbmi2" in CPU_FEATURES
 
 
 def _load_vectors(source: Value, count: int) -> list[Value]:
@@ -68,7 +67,7 @@ def _sample_block(words: list[Value], spare: Variable, prime: Value) -> list[Val
     for codes in vectors:
         is_invalid = codes.value.compare(">=", prime)
         # With VBMI2 the load is one instruction, which costs less than the branch's mispredictions.
-        with nullcontext() if _HAS_EXPAND else emit_if(is_invalid.count_true_lanes().compare(">", 0)):
+        with nullcontext() if HAS_VBMI2 else emit_if(is_invalid.count_true_lanes().compare(">", 0)):
             codes.value = spare.value.load_expanded(codes.value, is_invalid)
             spare.value += is_invalid.count_true_lanes() * 2
     return [codes.value for codes in vectors]

@@ -15,6 +15,8 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
+from privmm.field.tuning import HAS_VBMI2
+
 INT8, INT16, INT32, INT64 = (ir.IntType(bit_count) for bit_count in (8, 16, 32, 64))
 FLOAT32 = ir.FloatType()
 INT16X32, INT32X16, INT32X8 = ir.VectorType(INT16, 32), ir.VectorType(INT32, 16), ir.VectorType(INT32, 8)
@@ -157,10 +159,16 @@ class Value:
         return self.call("llvm.ctpop.i32", INT32, self.reinterpret(INT32).node).convert(INT64)
 
     def store_compressed(self, value: "Value", mask: "Value") -> "Value":
-        """Store consecutively the lanes of the INT16X32 `value` that `mask` selects. Return their number."""
-        self.call(
-            "llvm.masked.compressstore.v32i16", ir.VoidType(), value.node, self.to_pointer(INT16), mask.node
-        )
+        """Store consecutively the lanes of the INT16X32 `value` that `mask` selects. Return their number.
+
+        The rest of a whole vector may be overwritten.
+        """
+        if HAS_VBMI2:  # Zen 4 runs a compressing store in microcode, which takes over 100 cycles.
+            name = "llvm.x86.avx512.mask.compress.v32i16"
+            self.store(self.call(name, INT16X32, value.node, value.node, mask.node))
+        else:
+            name = "llvm.masked.compressstore.v32i16"
+            self.call(name, ir.VoidType(), value.node, self.to_pointer(INT16), mask.node)
         return mask.count_true_lanes()
 
     def load_expanded(self, value: "Value", mask: "Value") -> "Value":

@@ -9,6 +9,7 @@ from privmm.field.code_cache import TARGET
 
 CPU_FEATURES = frozenset(TARGET[2].split(","))
 HAS_AVX512 = "+avx512bw" in CPU_FEATURES
+HAS_VBMI2 = "+avx512vbmi2" in CPU_FEATURES
 _IS_AMD = "+sse4a" in CPU_FEATURES
 
 
