@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import itertools
+import os
 import shutil
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,6 +22,7 @@ DISK_SIZE = "size=50%"
 _PORT = 7000
 _COORDINATOR_COUNT = 3
 _PR_SET_THP_DISABLE = 41
+_MIN_IDLE_CLASS_WORKER_COUNT = 100
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,15 @@ def _disable_huge_pages() -> None:
     """For this process and its later children. With huge pages, 300 workers need about 50 GiB."""
     if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (1, 0, 0, 0))):
         raise OSError(ctypes.get_errno(), "prctl(PR_SET_THP_DISABLE) failed")
+
+
+class _IdleClassWorker(WorkerNode):
+    """Runs under SCHED_IDLE. At nice 19, hundreds of workers would still take the coordinators' CPU time."""
+
+    def start(self) -> None:
+        super().start()
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setscheduler(self.pid, os.SCHED_IDLE, os.sched_param(0))
 
 
 class AuditCluster:
@@ -74,8 +85,9 @@ class AuditCluster:
         for host in self.worker_hosts:
             self.network.add_host(host)
             self.network.call_on_host(host, self._create_supervisor, host)
+        worker_class = _IdleClassWorker if worker_count >= _MIN_IDLE_CLASS_WORKER_COUNT else WorkerNode
         workers = [
-            WorkerNode(self._supervisors[host], directory, f"worker-{index}")
+            worker_class(self._supervisors[host], directory, f"worker-{index}")
             for index, host in zip(range(2 * worker_count), itertools.cycle(self.worker_hosts))
         ]
         self.workers, self.spare_workers = workers[:worker_count], workers[worker_count:]
