@@ -5,6 +5,7 @@ Usage: python -m benchmarks.remote_worker --help
 """
 
 import argparse
+import asyncio
 import functools
 import multiprocessing
 import random
@@ -13,6 +14,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from benchmarks.common.worker_trace import WorkerTrace
 from benchmarks.hostile_fleet.scenarios import SLOWDOWN
 from benchmarks.night import LYING_BEHAVIORS
 from privmm.cli.options import SIZE
@@ -37,13 +39,31 @@ class SwingingWorker(ProfiledWorker):
         behavior = LYING_BEHAVIORS[index % len(LYING_BEHAVIORS)] if is_liar else "honest"
         super().__init__(config, WorkerProfile(behavior=behavior))
         self._arguments, self._index = arguments, index
+        self._trace = WorkerTrace(self._state, self._store.cache)
+
+    async def run(self, stop):
+        async with asyncio.TaskGroup() as group:
+            path = self._arguments.trace_directory / f"worker-{self._index}.jsonl"
+            writer = group.create_task(self._trace.write_lines(path))
+            await super().run(stop)
+            writer.cancel()
+
+    def store_tile(self, spec, tile_index, payload):
+        self._trace.counts[f"{spec.side}_bytes"] += payload.nbytes
+        super().store_tile(spec, tile_index, payload)
 
     def compute_piece(self, a, b, cancelled):
         arguments, started_at, started_cpu_s = self._arguments, time.monotonic(), time.thread_time()
+        trace = self._trace
+        trace.is_multiplying = True
         piece = super().compute_piece(a, b, cancelled)
+        trace.is_multiplying, trace.is_slowed = False, True
         period_index = int(time.time() // arguments.swing_period_s)
         if self._index in draw_slowed_indexes(period_index, arguments.workers, arguments.slowed):
             cancelled.wait(SLOWDOWN * (time.thread_time() - started_cpu_s) - (time.monotonic() - started_at))
+        trace.is_slowed = False
+        trace.counts["cancelled_tasks"] += cancelled.is_set()
+        trace.task_durations_ms.append(round(1000 * (time.monotonic() - started_at)))
         return piece
 
 
@@ -65,6 +85,7 @@ def main():
     add("directories", type=Path, nargs="+", help="enrolled workers' directories")
     add("--first-index", type=int, required=True, help="of the first of them, in the whole fleet")
     add("--cache-directory", type=Path, required=True)
+    add("--trace-directory", type=Path, default=Path(), help="for each worker's record of its time")
     add("--memory", type=SIZE, help="of each worker; needed if they share a machine")
     add("--disk", type=SIZE)
     add("--threads", type=int, default=1)
