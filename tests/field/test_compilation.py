@@ -74,7 +74,8 @@ def test_every_tuning_on_this_cpu(name, tmp_path):
 import sys, pytest
 from privmm.field import tuning
 tuning.TUNING = tuning.{name}
-sys.exit(pytest.main(["-q", "-p", "no:cacheprovider", "tests/field/test_strassen.py"]))
+paths = ["tests/field/test_" + name + ".py" for name in ("strassen", "gemm", "ghash", "pad_streams")]
+sys.exit(pytest.main(["-q", "-p", "no:cacheprovider", *paths]))
 """
     process = start_python("-c", script, NUMBA_CACHE_DIR=str(tmp_path), OPENBLAS_NUM_THREADS="1")
     assert " passed" in wait_for_output(process)

@@ -15,12 +15,13 @@ from privmm.field.jit import (
     get_address,
     get_scratch_address,
 )
-from privmm.field.microkernel import LEFT_STRIDE, TILE_ROW_COUNT, multiply_panel
+from privmm.field.microkernel import LEFT_STRIDE
 from privmm.field.packed_gemm import multiply_packed
 from privmm.field.packing import BLOCK_LENGTH, pack_row
 from privmm.field.panels import (
     BLOCK_DEPTH,
     PANEL_WIDTH,
+    WORD_SIZE,
     PackedMatrix,
     get_panels_size,
     pack_block,
@@ -29,15 +30,18 @@ from privmm.field.panels import (
 )
 from privmm.field.primes import PRIMES, Bytes, Residues, get_packed_size
 from privmm.field.validation import check_array, check_output, check_prime_count, make_rows_contiguous
+from privmm.field.winograd import ROW_GROUP_SIZE, correct_columns, correct_rows, multiply_corrected
 
 __all__ = ["PackedMatrix", "multiply", "multiply_and_pack", "pack_right"]
 
-# The scratch memory holds a block of the left operand, a block of the right one and a block of the product.
-_MAX_BLOCK_ROW_COUNT = 312
+# The scratch memory holds a block of the left operand, one of the right with its corrections, and one of the
+# product.
+_MAX_BLOCK_ROW_COUNT = 300
 _MAX_BLOCK_COLUMN_COUNT = 2048
 _RIGHT_BLOCK_SIZE = 256 << 10
 _RIGHT_OFFSET = _MAX_BLOCK_ROW_COUNT * LEFT_STRIDE
-_PRODUCT_OFFSET = _RIGHT_OFFSET + _RIGHT_BLOCK_SIZE + CACHE_LINE_SIZE
+_CORRECTIONS_OFFSET = _RIGHT_OFFSET + _RIGHT_BLOCK_SIZE + CACHE_LINE_SIZE
+_PRODUCT_OFFSET = _CORRECTIONS_OFFSET + _MAX_BLOCK_COLUMN_COUNT * WORD_SIZE
 assert (
     _PRODUCT_OFFSET + _MAX_BLOCK_ROW_COUNT * (2 * _MAX_BLOCK_COLUMN_COUNT + CACHE_LINE_SIZE) <= SCRATCH_SIZE
 )
@@ -47,12 +51,12 @@ assert (
 def _choose_block_shape(row_count: int, depth: int) -> tuple[int, int]:
     """Return the number of rows and of columns in a block of the product."""
     block_count = (row_count + _MAX_BLOCK_ROW_COUNT - 1) // _MAX_BLOCK_ROW_COUNT
-    block_rows = ((row_count - 1) // (block_count * TILE_ROW_COUNT) + 1) * TILE_ROW_COUNT
+    block_rows = ((row_count - 1) // (block_count * ROW_GROUP_SIZE) + 1) * ROW_GROUP_SIZE
     # Blocks of columns start on a block of the 12-bit format.
     unit_size = get_panels_size(max(1, min(depth, BLOCK_DEPTH)), BLOCK_LENGTH)
     block_columns = min(_MAX_BLOCK_COLUMN_COUNT, _RIGHT_BLOCK_SIZE // unit_size * BLOCK_LENGTH)
     # With one block of depth, all rows reuse the packed right block, and a short product block stays in L1.
-    return (TILE_ROW_COUNT if depth <= BLOCK_DEPTH else block_rows), block_columns
+    return (ROW_GROUP_SIZE if depth <= BLOCK_DEPTH else block_rows), block_columns
 
 
 @define_subroutine
@@ -83,10 +87,16 @@ def _multiply_matrix(
                 for index in range(rows):
                     left_row = left + (row + index) * left_stride + 2 * start
                     copy_bytes(scratch + index * LEFT_STRIDE, left_row, 2 * length)
-                panels = scratch + _RIGHT_OFFSET
+                correct_rows(scratch, rows, length)
+                panels, corrections = scratch + _RIGHT_OFFSET, scratch + _CORRECTIONS_OFFSET
                 if row == 0 or depth > BLOCK_DEPTH:
                     block = right + start * right_row_stride + column * right_column_stride
                     pack_block(panels, block, right_row_stride, right_column_stride, length, columns)
+                    for offset in range(
+                        0, columns - PANEL_WIDTH + 1 if rows >= ROW_GROUP_SIZE else 0, PANEL_WIDTH
+                    ):
+                        panel = panels + get_panels_size(length, offset)
+                        correct_columns(corrections + offset * WORD_SIZE, panel, length)
                 for offset in range(0, columns, PANEL_WIDTH):
                     panel, width = (
                         panels + get_panels_size(length, offset),
@@ -95,17 +105,17 @@ def _multiply_matrix(
                     if depth <= BLOCK_DEPTH:
                         out_offset = (column + offset) * 3 // 2 if is_out_packed else 2 * (column + offset)
                         prefetch_rows(out + row * out_stride + out_offset, out_stride, rows, 2 * PANEL_WIDTH)
-                    multiply_panel(
+                    multiply_corrected(
                         product + 2 * offset,
                         product_stride,
                         scratch,
                         panel,
+                        corrections + offset * WORD_SIZE,
                         width,
                         length,
                         rows,
                         prime,
                         start > 0,
-                        prefetches_next_panel=False,
                     )
             for index in range(rows):
                 out_row, product_row = out + (row + index) * out_stride, product + index * product_stride

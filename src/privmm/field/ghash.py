@@ -16,21 +16,22 @@ from llvmlite import ir
 
 from privmm.field.aes import AES_BLOCK_SIZE, HAS_AES, call_on_blocks, encrypt_vectors, load_into_all_blocks
 from privmm.field.jit import Kernel, get_address, get_scratch_address
-from privmm.field.microkernel import LEFT_STRIDE, TILE_ROW_COUNT, multiply_panel
+from privmm.field.microkernel import LEFT_STRIDE
 from privmm.field.packing import BLOCK_LENGTH, BLOCK_SIZE, join_codes
 from privmm.field.pad_streams import STATE_SIZE, open_streams
-from privmm.field.panels import BLOCK_DEPTH, PANEL_WIDTH, get_panels_size, pack_block
+from privmm.field.panels import BLOCK_DEPTH, PANEL_WIDTH, WORD_SIZE, get_panels_size, pack_block
 from privmm.field.primes import PRIMES, Bytes, Residues
 from privmm.field.recovery import prepare_left
 from privmm.field.simd import INT8, INT16X32, INT64, VECTOR_SIZE, Value, define_intrinsic
 from privmm.field.tuning import CPU_FEATURES
 from privmm.field.validation import check_array, check_prime_count, make_rows_contiguous
+from privmm.field.winograd import ROW_GROUP_SIZE, correct_columns, correct_rows, multiply_corrected
 
 DIGEST_SIZE = VECTOR_SIZE
 HAS_GHASH = HAS_AES and "+pclmul" in CPU_FEATURES
 _RANGE_LENGTH = 256
 """The panels of this many columns, and a group of rows of their product, fit the L1 cache."""
-_GROUP_ROW_COUNT = 3 * TILE_ROW_COUNT
+_GROUP_ROW_COUNT = 2 * ROW_GROUP_SIZE
 _RANGE_VECTOR_COUNT = _RANGE_LENGTH // BLOCK_LENGTH * BLOCK_SIZE // VECTOR_SIZE
 _PRODUCT_STRIDE = 2 * _RANGE_LENGTH
 _BLOCKS_TYPE = ir.VectorType(INT64, 8)
@@ -107,7 +108,10 @@ def _digest_product(
     block_length: int,
     scratch: int,
 ) -> None:
-    panels = scratch + _GROUP_ROW_COUNT * _PRODUCT_STRIDE
+    corrections = scratch + _GROUP_ROW_COUNT * _PRODUCT_STRIDE
+    panels = corrections + _RANGE_LENGTH * WORD_SIZE
+    for index in range(prime_count):
+        correct_rows(left + index * left_prime_stride, row_count, depth)
     for row in range(row_count):
         _start_digest(states + row * STATE_SIZE, length_change)
     for segment in range(column_count // block_length * prime_count):
@@ -115,20 +119,24 @@ def _digest_product(
         for start in range(block * block_length, (block + 1) * block_length, _RANGE_LENGTH):
             source = right + index * right_prime_stride + 2 * start
             pack_block(panels, source, right_row_stride, 2, depth, _RANGE_LENGTH)
+            for column in range(0, _RANGE_LENGTH, PANEL_WIDTH):
+                correct_columns(
+                    corrections + column * WORD_SIZE, panels + get_panels_size(depth, column), depth
+                )
             for first in range(0, row_count, _GROUP_ROW_COUNT):
                 rows = min(_GROUP_ROW_COUNT, row_count - first)
                 for column in range(0, _RANGE_LENGTH, PANEL_WIDTH):
-                    multiply_panel(
+                    multiply_corrected(
                         scratch + 2 * column,
                         _PRODUCT_STRIDE,
                         left + index * left_prime_stride + first * LEFT_STRIDE,
                         panels + get_panels_size(depth, column),
+                        corrections + column * WORD_SIZE,
                         PANEL_WIDTH,
                         depth,
                         rows,
                         PRIMES[index],
                         is_accumulating=False,
-                        prefetches_next_panel=False,
                     )
                 for row in range(rows):
                     state = states + (first + row) * STATE_SIZE

@@ -6,12 +6,13 @@ import numpy as np
 
 from privmm.field.copying import load_int64, prefetch_rows
 from privmm.field.jit import Kernel, define_subroutine, get_address, get_scratch_address, get_workspace
-from privmm.field.microkernel import LEFT_STRIDE, multiply_panel
+from privmm.field.microkernel import LEFT_STRIDE
 from privmm.field.packing import BLOCK_LENGTH, BLOCK_SIZE, pack_row, unpack_range
 from privmm.field.pad_streams import STATE_SIZE, generate_panels, open_streams
 from privmm.field.panels import BLOCK_DEPTH, PANEL_WIDTH, get_panels_size
 from privmm.field.primes import PRIMES, Bytes, Residues, get_packed_size
 from privmm.field.recovery import RANGE_LENGTH, RESIDUES_STRIDE, multiply_range, prepare_left
+from privmm.field.winograd import RECORD_SIZE, correct_columns, correct_rows, multiply_corrected
 
 
 def _check_rows(name: str, rows: Bytes, size_bytes: int) -> None:
@@ -39,19 +40,26 @@ def _add_pads(
     """Add `left` times the pads' block at residue `start` to `residues`."""
     for first in range(0, pad_count, BLOCK_DEPTH):
         depth = min(BLOCK_DEPTH, pad_count - first)
-        generate_panels(scratch, states + first * STATE_SIZE, depth, start, pad_length, prime_index)
+        rows, panels = (
+            left + first // BLOCK_DEPTH * (row_count + row_count % 2) * LEFT_STRIDE,
+            scratch + RECORD_SIZE,
+        )
+        if not start:
+            correct_rows(rows, row_count, depth)
+        generate_panels(panels, states + first * STATE_SIZE, depth, start, pad_length, prime_index)
         for column in range(0, BLOCK_LENGTH, PANEL_WIDTH):
-            multiply_panel(
+            correct_columns(scratch, panels + get_panels_size(depth, column), depth)
+            multiply_corrected(
                 residues + 2 * column,
                 RESIDUES_STRIDE,
-                left + first // BLOCK_DEPTH * (row_count + row_count % 2) * LEFT_STRIDE,
-                scratch + get_panels_size(depth, column),
+                rows,
+                panels + get_panels_size(depth, column),
+                scratch,
                 PANEL_WIDTH,
                 depth,
                 row_count,
                 PRIMES[prime_index],
                 is_accumulating=True,
-                prefetches_next_panel=False,
             )
 
 
