@@ -59,6 +59,18 @@ def test_product_of_every_width_and_prime_count():
         assert_all_paths_match(draw_residues(rng, (p, m, k)), draw_residues(rng, (p, k, n)))
 
 
+@pytest.mark.parametrize("depth", [15, 16, 17, 18, 19, 243, 512 + 18])
+@pytest.mark.parametrize("row_count", [9, 10, 21, 311])
+def test_product_at_the_boundaries_of_winograds_tiles(row_count, depth):
+    rng = np.random.default_rng(depth)
+    halves = np.array(PRIMES, np.int16)[:, None, None] // 2
+    left, right = (
+        rng.integers(-halves, halves + 1, (len(PRIMES), *shape), np.int16)
+        for shape in ((row_count, depth), (depth, 2 * 64 + 5))
+    )
+    np.testing.assert_array_equal(multiply(left, right), multiply_reference(left, right))
+
+
 def test_batch_writes_only_to_the_output_view():
     rng = np.random.default_rng(3)
     left, right = draw_residues(rng, (4, 3, 121)), draw_residues(rng, (4, 5, 121, 37))
@@ -71,10 +83,11 @@ def test_batch_writes_only_to_the_output_view():
 
 
 @pytest.mark.parametrize("depth", [512, 1024, 1537])
-def test_worst_case_sums_are_canonical(depth):
+@pytest.mark.parametrize("row_pair_count", [1, 6])
+def test_worst_case_sums_are_canonical(depth, row_pair_count):
     """The sums of a block are within 0.2% of the int32 limits, and reach every residue."""
     halves = np.array(PRIMES, np.int16)[:, None, None] // 2
-    left = np.tile(halves * np.array([[1], [-1]], np.int16), (1, 1, depth))
+    left = np.tile(halves * np.array([[1], [-1]], np.int16), (1, row_pair_count, depth))
     right = np.tile(halves, (1, depth, 4096))
     right[:, [0, -1]] = centre_residues(np.tile(np.arange(4096), (6, 2, 1)))
     np.testing.assert_array_equal(multiply(left, right), multiply_reference(left, right))
