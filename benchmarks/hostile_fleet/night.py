@@ -9,6 +9,8 @@ from collections import Counter
 from typing import NamedTuple
 from unittest import mock
 
+import numpy as np
+
 from benchmarks.hostile_fleet.coarse_dealing import use_coarse_dealing
 from benchmarks.hostile_fleet.scenarios import (
     RAW_RATES,
@@ -19,6 +21,7 @@ from benchmarks.hostile_fleet.scenarios import (
 )
 from privmm.planning import planner
 from privmm.planning.cost_model import LinkRates
+from privmm.scheduling.events import SetsDeleted
 from privmm.testing.simulator.cluster import Settings, SimulatedBatch, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.links import Link, SimulatedClient
 from privmm.testing.simulator.worker import SimulatedProfile
@@ -76,6 +79,26 @@ class Night(NamedTuple):
     shard_slowdown: float = 1.0
     failover_at_s: float | None = None
     """When the leader's machine loses power for _OUTAGE_S."""
+    core_speeds: tuple[float, ...] = (1.0,) * 6
+    """Of each coordinator's machine."""
+    slows_traffic: bool = True
+    """Whether a slowed worker also handles bytes more slowly. `remote_worker.py` slows only the kernel."""
+    report_period_s: float | None = None
+    """Of a log line with the progress and the load of each coordinator's machine."""
+
+    def scale_down(self, factor):
+        """Return a night of about the same duration with `factor` times fewer workers, rows and events.
+
+        A worker keeps its share sizes and its tasks. The coordinators are `factor` times slower and smaller.
+        """
+        return self._replace(
+            worker_count=self.worker_count // factor,
+            shape=(self.shape[0] // factor, *self.shape[1:]),
+            splits=(self.splits[0] // factor, *self.splits[1:]),
+            shard_memory_bytes=self.shard_memory_bytes // factor,
+            link_factor=self.link_factor / factor,
+            core_speeds=tuple(speed / factor for speed in self.core_speeds),
+        )
 
     @property
     def settings(self):
@@ -99,7 +122,7 @@ class Night(NamedTuple):
             behavior=behavior,
             memory_bytes=self.memory_bytes,
             disk_bytes=self.disk_bytes,
-            cpu_s_per_byte=slowdown * self.worker_cpu_s_per_gb / 1e9,
+            cpu_s_per_byte=(slowdown if self.slows_traffic else 1) * self.worker_cpu_s_per_gb / 1e9,
         )
 
 
@@ -109,16 +132,21 @@ MEASURED_RUN = Night(
 MEASURED_S = 706
 """The real run of journal/share-waves.md."""
 SHARED_CORES = Night(
+    splits=(30, 1, 2),
+    data_path="peers",
+    window=4,
     client_count=6,
     has_local_clients=True,
-    link_factor=1.1,
+    link_factor=2.0,
     worker_cpu_s_per_gb=5.0,
     thread_count=2,
     shard_memory_bytes=2816 << 20,
-    memory_bytes=3200 << 20,
-    disk_bytes=16 * 10**9,
-    core_count=4,
-    shard_slowdown=1.5,
+    memory_bytes=2794 << 20,
+    disk_bytes=16_260 * 10**6,
+    core_count=3.7,
+    shard_slowdown=2.4,
+    core_speeds=(0.7, 0.85, 1.0, 1.05, 1.15, 1.25),
+    slows_traffic=False,
 )
 """Six trusted machines of four cores, which also run the clients and the network's tunnel."""
 THIN_UPLINK = Night(
@@ -151,6 +179,8 @@ class NightRun:
         ]
         with self._choose_dealing():
             cluster = self.cluster = SimulatedCluster(night.settings, profiles, night.seed)
+        for link, speed in zip(cluster.links, night.core_speeds, strict=True):
+            link.core_speed = speed
         for index in range(night.client_count):
             rate = night.client_bytes_per_second
             link = Link(cluster.clock, LinkRates(rate, rate, math.inf))
@@ -181,6 +211,8 @@ class NightRun:
                 started_at + night.failover_at_s, cluster.start_failover, 2.5, "coordinator-0"
             )
             cluster.clock.call_at(started_at + night.failover_at_s + _OUTAGE_S, cluster.restart_coordinator)
+        if night.report_period_s:
+            self._report_load(self._get_totals())
         self._start_groups()
         with force_splits(night.splits), enlarge_tiles(night.tile_factor):
             count = night.simulated_job_count or night.cohort_count * night.model_count
@@ -193,6 +225,24 @@ class NightRun:
         last_times_s = times_s[-2 - len(times_s) // 3 :]
         job_s = (last_times_s[-1] - last_times_s[0]) / max(1, len(last_times_s) - 1)
         return job_s * (self._night.cohort_count * self._night.model_count - len(times_s))
+
+    def _get_totals(self):
+        cluster = self.cluster
+        core_s = cluster.used_mac_count / WORKER.macs_per_second
+        busy_s = (
+            link.cores.busy_s - max(0, link.cores.free_at - cluster.clock.now) for link in cluster.links
+        )
+        return np.array([core_s, cluster.byte_counts["shares"], cluster.byte_counts["products"], *busy_s])
+
+    def _report_load(self, previous_totals):
+        cluster, period_s, totals = self.cluster, self._night.report_period_s, self._get_totals()
+        core_count, share_rate, product_rate, *loads = (totals - previous_totals) / period_s
+        _logger.info(
+            "%4.0f s: %3d jobs; %3.0f useful cores; MB/s: %4.0f shares, %4.0f products; coordinators %s",
+            *(cluster.clock.now, len(cluster.finish_times), core_count, share_rate / 1e6, product_rate / 1e6),
+            " ".join(f"{load:4.0%}" for load in loads),
+        )
+        cluster.clock.call_at(cluster.clock.now + period_s, self._report_load, totals)
 
     def _choose_dealing(self):
         night = self._night
@@ -246,6 +296,10 @@ class NightRun:
 
     def _finish_job(self, job):
         self._unfinished = [jobs for jobs in (jobs - {job} for jobs in self._unfinished) if jobs]
+        if all(other.a_id != job.a_id for jobs in self._unfinished for other in jobs):
+            records = self.cluster.sharing_sets.records.values()
+            event = SetsDeleted([record.id for record in records if record.matrix_id == job.a_id])
+            self.cluster.term.send_event(event)
         if len(self.cluster.finish_times) % self._night.model_count == 0:
             _logger.info(
                 "%d jobs have ended at %.0f s", len(self.cluster.finish_times), self.cluster.clock.now

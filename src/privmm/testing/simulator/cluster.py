@@ -29,6 +29,7 @@ from privmm.scheduling.fleet import summarize_fleet
 from privmm.scheduling.job_queue import JobQueue, count_local_jobs
 from privmm.scheduling.scheduler import Scheduler
 from privmm.scheduling.sizing import MemorySizes
+from privmm.scheduling.state import Block, Job
 from privmm.testing.simulator.clock import COMMIT_LATENCY_S, Clock
 from privmm.testing.simulator.dealing import SimulatedDealer, SimulatedRecipient
 from privmm.testing.simulator.links import UNLIMITED_RATES, Link, SimulatedClient
@@ -117,6 +118,7 @@ class SimulatedCluster:
         self.finish_times: dict[str, float] = {}
         self._queue, self._run_ids = JobQueue(), map(str, itertools.count())
         self._jobs: dict[str, _ActiveJob] = {}
+        self._reads: dict[Block, Callable[[], None]] = {}
         self._is_recovering = False
         """From the end of an epoch until the next scheduler knows the fleet."""
         self.sharing_sets = SharingSetStore()
@@ -188,6 +190,7 @@ class SimulatedCluster:
             for worker in filter(lambda worker: worker.is_connected, self.workers.values()):
                 shard.add_session(worker)
                 self.term.send_event(events.ShardLinkChanged(name, worker.key, True))
+        self._resume_jobs()
 
     def _start_epoch(self, epoch: int) -> None:
         if epoch <= self.term.epoch:  # Two failures fell into one outage.
@@ -204,7 +207,13 @@ class SimulatedCluster:
 
     def _resume_jobs(self) -> None:
         self._is_recovering = False
-        for active in self._jobs.values():
+        names = {name.partition("/")[0] for name in self._running_shards}
+        for run_id, active in self._jobs.items():
+            # A client on a crashed coordinator's machine is absent too.
+            if run_id in self.scheduler.window.jobs or (
+                active.spec and active.spec.local_coordinators - names
+            ):
+                continue
             if active.spec and (indexes := active.list_unfinished_blocks(active.spec.layout)):
                 self.term.handle_event(events.StartJob(replace(active.spec, block_indexes=indexes)))
         self._start_jobs()
@@ -246,9 +255,19 @@ class SimulatedCluster:
                 if consumer_id:
                     client = self.clients[consumer_id]
                     self.count_client_bytes("products", size_bytes, client, link)
-                    client.read_block(link, size_bytes, release)
+                    self._reads[block] = functools.partial(client.read_block, link, size_bytes, release)
+                    self._start_reads(block.job)
                 else:
                     self.copy_bytes("products", size_bytes, link, self.get_other_link(link), release)
+
+    def _start_reads(self, job: Job) -> None:
+        """A consumer reads the blocks of a product in order."""
+        for index, block in sorted(job.blocks.items()):
+            is_decoded = not block.cells and block.opened_part_count == job.spec.layout.a.part_count
+            if not is_decoded or (job.pending and job.pending[-1] < index):
+                return
+            if read := self._reads.pop(block, None):
+                read()
 
     def count_client_bytes(self, kind: str, size_bytes: int, client: SimulatedClient, link: Link) -> None:
         if client.link is not link:

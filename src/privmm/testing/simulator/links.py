@@ -10,9 +10,9 @@ from privmm.testing.simulator.clock import Clock, Resource
 UNLIMITED_RATES = LinkRates(math.inf, math.inf, math.inf)
 _SLICE_BYTES = 4 << 20
 """A long transfer has this much in the network at a time, like a shard's send window."""
-_CLIENT_CPU_S_PER_BYTE = 4e-9
-LINK_CPU_S_PER_BYTE = 5.5e-9
-"""Of a tunnel on a machine's own cores, in either direction. See journal/peer-paths-trial.md."""
+_CLIENT_CPU_S_PER_BYTE = 1.5e-9
+LINK_CPU_S_PER_BYTE = 4.7e-9
+"""Of a tunnel on a machine's own cores, in either direction. See journal/third-night.md."""
 
 
 class Link:
@@ -23,11 +23,15 @@ class Link:
     ) -> None:
         self._clock, self.rates, self._core_count = clock, rates, core_count
         self.cores = Resource(clock)
+        self.core_speed = 1.0
         self.inbound, self.outbound, self.total = Resource(clock), Resource(clock), Resource(clock)
 
     def reserve_cpu_time(self, cpu_s: float) -> float:
         """Queue work on the machine's cores, and return when it ends."""
-        return self.cores.reserve_time(cpu_s / self._core_count)
+        return self.cores.reserve_time(cpu_s / self._core_count / self.core_speed)
+
+    def run_on_cores(self, cpu_s: float, on_done: Callable[[], object]) -> None:
+        self._clock.call_at(self.reserve_cpu_time(cpu_s), on_done)
 
     def receive_bytes(self, size_bytes: float) -> float:
         """Queue inbound bytes, and return when the last arrives."""
@@ -65,7 +69,8 @@ class ShardProcessor(Resource):
 
     def reserve_time(self, duration_s: float) -> float:
         cpu_s = self._slowdown * duration_s
-        self.free_at = max(super().reserve_time(cpu_s), self._link.reserve_cpu_time(cpu_s))
+        process_free_at = super().reserve_time(cpu_s / self._link.core_speed)
+        self.free_at = max(process_free_at, self._link.reserve_cpu_time(cpu_s))
         return self.free_at
 
 
@@ -87,9 +92,11 @@ class SimulatedClient:
             if self._waiting_reads:
                 self.read_block(*self._waiting_reads.popleft())
 
+        def process_block() -> None:
+            self.link.run_on_cores(size_bytes * _CLIENT_CPU_S_PER_BYTE, finish_read)
+
         if self._read_count == self._CONCURRENT_READ_COUNT:
             self._waiting_reads.append((sender, size_bytes, on_done))
         else:
             self._read_count += 1
-            self.link.reserve_cpu_time(size_bytes * _CLIENT_CPU_S_PER_BYTE)
-            sender.start_transfer(0 if sender is self.link else size_bytes, self.link, finish_read)
+            sender.start_transfer(0 if sender is self.link else size_bytes, self.link, process_block)
