@@ -6,16 +6,18 @@ import os
 import subprocess
 import sys
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
 import pytest
 
 from privmm import Client, InvalidInputError, LocalCluster
-from privmm.client.batch import matrices, plan, run
+from privmm.client.batch import matrices, plan, run, shared_matrices
 from privmm.client.formats.locations import get_temporary_prefix
 from privmm.testing import WorkerProfile
 from tests.deploy.helpers import create_factors
@@ -181,7 +183,43 @@ def test_part_never_uses_another_copy_of_a_cohort(client):
     assert client.list_matrices() == []
 
 
-@pytest.mark.parametrize(("window", "expected_count"), [(2, 2), (None, 3)])
+def test_part_that_the_others_have_waited_for_leaves_its_large_uploads_to_them(client, monkeypatch):
+    monkeypatch.setattr(shared_matrices, "GROUP_BYTES", 1)
+    barrier, uploaders = threading.Barrier(2), {}
+    upload_shared = shared_matrices.SharedMatrices._upload_shared
+
+    def record_uploader(shared, slot, name):
+        uploaders[slot.item.name] = shared._plan.part_index
+        return upload_shared(shared, slot, name)
+
+    def run_part(index):
+        def consume_product(product, blocks):
+            list(blocks)
+            if product.features == "f0":
+                barrier.wait(60)
+                if index:
+                    wait_until(lambda: get_group_index(0) == 1)
+
+        weights = {name: WEIGHTS[name] for name in ("w0", "w1")}
+        features = {name: FEATURES[name] for name in ("f0", "f1")}
+        client.run_batch(features, weights, consumer=consume_product, part=(index, 2), window=1, batch_id="b")
+
+    def get_group_index(index):
+        return next(p.progress.group_index for p in client.get_batch_status("b").parts if p.index == index)
+
+    def wait_for_other_upload(duration_s):
+        if duration_s == shared_matrices._SLOWEST_PART_DELAY_S:
+            return wait_until(lambda: "f1" in uploaders)
+        time.sleep(duration_s)
+
+    monkeypatch.setattr(shared_matrices.SharedMatrices, "_upload_shared", record_uploader)
+    monkeypatch.setattr(shared_matrices, "time", Mock(wraps=time, sleep=wait_for_other_upload))
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(run_part, range(2)))
+    assert uploaders["f1"] == 0
+
+
+@pytest.mark.parametrize(("window", "expected_count"), [(2, 2), (None, 4)])
 def test_concurrent_parts_upload_once_and_store_at_most_the_window(client, uploads, window, expected_count):
     barrier, stored_counts, slow_part_may_go = threading.Barrier(3), [], threading.Event()
 

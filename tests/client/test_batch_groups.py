@@ -50,10 +50,14 @@ def test_text_that_is_too_long_to_count_is_a_group_of_its_own(tmp_path, monkeypa
     assert list_group_lengths(tmp_path / "zero", ".csv.gz", np.zeros(SHAPE)) == [1] * 5
 
 
-@pytest.mark.parametrize(("window", "free_cohort_count", "expected"), [(None, 7, 3), (None, 5, 2), (4, 5, 4)])
-def test_the_default_window_follows_the_free_disk(window, free_cohort_count, expected):
+@pytest.mark.parametrize(
+    ("window", "part_count", "free_cohort_count", "expected"),
+    [(None, 1, 7, 3), (None, 1, 5, 2), (4, 1, 5, 4), (None, 2, 7, 4), (None, 2, 5, 2)],
+)
+def test_the_default_window_follows_the_free_disk(window, part_count, free_cohort_count, expected):
     cohort = np.broadcast_to(np.int8(0), (1 << 20, 1 << 10))
     features, weights = {f"c{index}": cohort[:] for index in range(5)}, {"w": np.ones((1 << 10, 1), np.int8)}
-    batch_plan = plan.create_plan(features, weights, None, {"consumer": print, "window": window})
+    options = {"consumer": print, "window": window, "part": (0, part_count)}
+    batch_plan = plan.create_plan(features, weights, None, options)
     batch_plan.fit_window(batch_plan.products, free_cohort_count * cohort.size)
     assert batch_plan.window == expected

@@ -3,7 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable, Collection, Iterator
-from concurrent.futures import Future
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from typing import Any, Self
 
 import msgspec
@@ -24,13 +24,15 @@ from privmm.client.formats.names import DefaultNames, is_counter
 from privmm.client.labels import compute_digest, write_labels
 from privmm.client.progress import ProgressCallback
 from privmm.client.residuals import MAX_RESIDUAL_COUNT, compute_residuals
+from privmm.client.threads import SIGNAL_CHECK_PERIOD_S
 from privmm.client.transport import create_path
 from privmm.errors import ClusterUnavailableError
 from privmm.protocol.api import UPLOAD_LIFETIME_S, UploadRequest, check_matrix_size, check_name
 from privmm.tolerance import Floats
 
 MAX_BLOCK_BYTES = 256 << 20
-MAX_PENDING_CHUNK_COUNT = 16
+MAX_ACTIVE_CHUNK_COUNT, MAX_PENDING_CHUNK_COUNT = 16, 128
+"""The unconfirmed chunks, and all chunks since the oldest of those. So a slow one stops no other."""
 RENEWAL_PERIOD_S = UPLOAD_LIFETIME_S / 60
 
 
@@ -54,6 +56,8 @@ class ChunkSender:
         """Start to send `values`, which must stay unchanged. Block while too many chunks are pending."""
         while self._pending and (len(self._pending) >= MAX_PENDING_CHUNK_COUNT or self._pending[0].done()):
             self._collect_receipt()
+        while len(active := [item for item in self._pending if not item.done()]) >= MAX_ACTIVE_CHUNK_COUNT:
+            wait(active, SIGNAL_CHECK_PERIOD_S, FIRST_COMPLETED)
 
         async def upload_chunk() -> ChunkReceipt:
             hosts = self._transport.list_local_hosts() if self._prefers_local else ()

@@ -24,7 +24,10 @@ GROUP_BYTES = 1 << 30
 """Left factors are uploaded and submitted in groups of about this size. A later group's upload overlaps
 an earlier group's jobs."""
 _DEFAULT_WINDOW = 3
-"""One group is computed, the shares of the next are sent, and a third is uploaded over the busy links."""
+"""One group is computed, the shares of the next are sent, and a third is uploaded over the busy links.
+A batch in parts has one more, since the window starts at the slowest part's group."""
+_MAX_INPUT_FRACTIONS = {3: 1 / 2, 4: 2 / 3}
+"""By window, of the free disk. The rest holds stored products, and the copies of a failed coordinator."""
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -82,7 +85,7 @@ class BatchPlan:
         self.scoring, self.options = scoring, options
         self.output_directory = None if output_directory is None else parse_location(output_directory)
         self.part_index, self.part_count = options.part
-        self.window = options.window or _DEFAULT_WINDOW
+        self.window = options.window or _DEFAULT_WINDOW + (self.part_count > 1)
         self.is_resumable = output_directory is not None or options.completed_pairs is not None
         is_transient = not self.is_resumable and self.part_count == 1
         listings = (
@@ -141,9 +144,11 @@ class BatchPlan:
         return compute_key(version("privmm"), [item.key for item in inputs])
 
     def fit_window(self, products: Sequence[Product], free_bytes: float) -> None:
-        """Reduce the default window by one group, unless its inputs take at most half of `free_bytes`."""
-        if self.options.window is None and 2 * self.estimate_input_bytes(products) > free_bytes:
-            self.window = _DEFAULT_WINDOW - 1
+        """Reduce the default window until its inputs fit their fraction of `free_bytes`."""
+        while self.options.window is None and (fraction := _MAX_INPUT_FRACTIONS.get(self.window)):
+            if self.estimate_input_bytes(products) <= fraction * free_bytes:
+                return
+            self.window -= 1
 
     def estimate_input_bytes(self, products: Sequence[Product]) -> int:
         """Return the size of the inputs that are on the cluster at once: weights, and the largest groups."""

@@ -14,13 +14,13 @@ from privmm.client.batch.joint_upload import JointMatrices
 from privmm.client.batch.ledger import Ledger, open_ledger
 from privmm.client.batch.local_costs import measure_blas_speed
 from privmm.client.batch.manifests import read_manifests
-from privmm.client.batch.matrices import BatchMatrices
+from privmm.client.batch.matrices import BatchMatrices, get_stored_size
 from privmm.client.batch.options import BatchProgress
 from privmm.client.batch.packs import pack_products
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.reporting import PartReporter
 from privmm.client.batch.runner import BatchRunner
-from privmm.client.batch.shared_matrices import POLL_PERIOD_S, delete_shared_matrices
+from privmm.client.batch.shared_matrices import POLL_PERIOD_S, delete_shared_matrices, list_shared_matrices
 from privmm.client.batch.spool import TextFormatter, recover_spooled_products
 from privmm.client.batch.summary import BatchSummary, CpuMeter
 from privmm.client.batch.write_lease import ConcurrentRunError, TakeoverError
@@ -144,7 +144,9 @@ class _Run:
             for product, cause in refusals.items():
                 report_delivery(product, Delivery(None, cause))
             products = pack_products(context, [item for item in unspooled if item not in refusals])
-            plan.fit_window(products, get_free_bytes(status))
+            # A part that starts late or resumes finds the batch's own inputs on the disks.
+            shared = list_shared_matrices(client, [ledger.batch_id] * (plan.part_count > 1))
+            plan.fit_window(products, get_free_bytes(status) + sum(map(get_stored_size, shared)))
             default_limit = choose_result_limit(status, plan.estimate_input_bytes(products))
             limit = plan.options.result_space
             limit = default_limit // plan.part_count if limit is None else limit

@@ -14,6 +14,7 @@ from privmm.chunks.manifests import Matrix
 from privmm.client.batch.context import BatchContext
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.matrices import BatchMatrices, Slot, create_name, get_stored_size
+from privmm.client.batch.plan import GROUP_BYTES
 from privmm.client.batch.reporting import PartReporter
 from privmm.client.core import CoreClient
 from privmm.errors import InvalidInputError
@@ -21,6 +22,8 @@ from privmm.protocol.batch_api import BatchStatus, PartStatus
 
 TAKEOVER_DELAY_S = 2.0
 """How long the part that is assigned an upload has to claim it, once another part needs the matrix."""
+_SLOWEST_PART_DELAY_S = 3 * TAKEOVER_DELAY_S
+"""The part that the others have waited for lets one of them claim a large upload first."""
 POLL_PERIOD_S, _MAX_POLL_PERIOD_S = 0.25, 1.0
 _END_INDEX = 2**62
 _NAME_PATTERN = re.compile(r"batch-(?P<batch_id>[^-]+)-.*-[0-9a-f]{24}-(?P<group_index>[0-9]+)")
@@ -35,10 +38,17 @@ def _wait_for_next_poll(started_at: float) -> None:
     time.sleep(min(max(POLL_PERIOD_S, (time.monotonic() - started_at) / 10), _MAX_POLL_PERIOD_S))
 
 
+def list_shared_matrices(client: CoreClient, batch_ids: Collection[str]) -> list[Matrix]:
+    return [
+        matrix
+        for matrix in (client.list_matrices() if batch_ids else ())
+        if (match := _NAME_PATTERN.fullmatch(matrix.name)) and match["batch_id"] in batch_ids
+    ]
+
+
 def delete_shared_matrices(client: CoreClient, batch_ids: Collection[str]) -> None:
-    for matrix in client.list_matrices() if batch_ids else ():
-        if (match := _NAME_PATTERN.fullmatch(matrix.name)) and match["batch_id"] in batch_ids:
-            client.delete(matrix)
+    for matrix in list_shared_matrices(client, batch_ids):
+        client.delete(matrix)
 
 
 class SharedMatrices(BatchMatrices):
@@ -57,10 +67,13 @@ class SharedMatrices(BatchMatrices):
     def wait_for_window(self, group_index: int) -> None:
         window, started_at = self._plan.window, time.monotonic()
         if group_index >= window:
-            while any(
-                part.progress.group_index + window <= group_index for part in self._list_running_parts()
-            ):
+            parts = self._list_running_parts()
+            is_last = len(parts) > 1
+            while any(part.progress.group_index + window <= group_index for part in parts):
                 _wait_for_next_poll(started_at)
+                parts, is_last = self._list_running_parts(), False
+            if is_last and self._plan.groups[group_index].size_bytes > GROUP_BYTES:
+                time.sleep(_SLOWEST_PART_DELAY_S)
             self._delete_released_matrices(self._client.get_batch_status(self._ledger.batch_id))
 
     def release_group(self, group_index: int) -> None:
