@@ -19,7 +19,7 @@ def build_grid(cohort_count, model_count, shape):
     return [SimulatedJob(f"a{a}", f"b{b}", shape) for a in range(cohort_count) for b in range(model_count)]
 
 
-@pytest.mark.parametrize("slowdown", [1, expect_failure(5, "no shard takes over a begun segment or cell")])
+@pytest.mark.parametrize("slowdown", [1, expect_failure(5, "no shard takes over a begun cell")])
 def test_slow_shard_costs_no_more_than_its_absence(slowdown):
     jobs = build_grid(1, 1, (20_000, 4000, 1000))
     two_shards_s = create_cluster([20, 20]).run_jobs(jobs)

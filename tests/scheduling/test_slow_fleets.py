@@ -95,7 +95,6 @@ def test_slowing_exactly_the_large_half_after_planning_costs_at_most_2x():
     assert durations_s[1] <= 2 * durations_s[0]
 
 
-@pytest.mark.xfail(strict=True, reason="pieces wait longer than the stall timeout", raises=AssertionError)
 def test_a_healthy_fleet_behind_coordinator_links_of_1_mb_per_second_keeps_its_plans():
     case = CASES["cpu/grid/cold"].scale_rates(5)
     settings = Settings(6, 6, coordinator_rates=build_coordinator_rates(1.3e7), data_path="direct")

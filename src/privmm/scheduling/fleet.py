@@ -150,6 +150,11 @@ class Fleet:
         self._fitting_workers: dict[int, WorkerSet] = {}
         """Caches `find_fitting_workers`."""
 
+    @property
+    def free_backlog_bytes(self) -> float:
+        """A shard with fewer `queued_bytes` may take another long segment."""
+        return tuning.SEGMENT_BACKLOG_S * self.shard_bytes_per_second
+
     def add_worker(self, key: str, status: WorkerStatus, point: int | None) -> FleetWorker:
         """`key` is the worker's name, a slash, and the ID of its process."""
         index = heapq.heappop(self._free_indexes) if self._free_indexes else len(self.workers)

@@ -247,7 +247,14 @@ class JobQueue:
             return group, 0
         consumer_ids = list(entry.turn.consumer_job_counts)
         subgroup_index, member_index = divmod(consumer_ids.index(entry.lane.consumer_id), local_job_count)
-        sequence = entry.round_index * divide_up(len(consumer_ids), local_job_count) + subgroup_index
+        # A consumer with one job fewer spreads its jobs over the turn, so that its machine never has none.
+        job_counts = entry.turn.consumer_job_counts
+        stride = (
+            1
+            + (job_counts[entry.lane.consumer_id] < max(job_counts.values()))
+            / job_counts[entry.lane.consumer_id]
+        )
+        sequence = stride * entry.round_index * divide_up(len(consumer_ids), local_job_count) + subgroup_index
         skew = _LOCAL_SKEW_FRACTION * member_index / local_job_count
         return (*group[:-1], 0), int((sequence + skew) * block_count)
 

@@ -1,6 +1,7 @@
 """The order in which reused shares are sent, ahead of the tasks that need them."""
 
 import itertools
+from collections.abc import Iterator
 
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
@@ -69,7 +70,7 @@ class Prefetcher:
         self._waves, self._refresh_countdown = {}, len(demands)
         for limit, policy in self._policies.items():
             policy.set_lookahead([demand for demand in demands if demand.job.spec.limit == limit])
-        for job, reused in demands:
+        for job, reused in itertools.chain(demands, self._iterate_paced_demands()):
             for share in reused if self._policies[job.spec.limit].get_wave_recipients() else ():
                 self._waves.setdefault(share, job)
         for share in self._waves.keys() - previous_waves.keys():
@@ -92,6 +93,30 @@ class Prefetcher:
         )
         nearest = [item for item in itertools.islice(demands, tuning.MAX_LOOKAHEAD_CELL_COUNT) if item.shares]
         return nearest[: self._count_cells_in_reach([demand.shares for demand in nearest])]
+
+    def _iterate_paced_demands(self) -> Iterator[Demand]:
+        """Yield the first stripes of later dealt inputs: more of them, the nearer their first job is.
+
+        One job needs all stripes, so they enter the lookahead together. Dealing them then would take the
+        shards from their cells, and leave the workers idle.
+        """
+        window, distance, set_ids = self._window, 0, set[str]()
+        remaining_bytes = self._fleet.pace.cache_bytes
+        jobs = (job for job in window.jobs.values() if job.pending and job not in window.stalled_jobs)
+        for job in sorted(jobs, key=lambda job: job.get_priority(job.pending[-1])):
+            run, layout = job.spec.run, job.spec.layout
+            is_first_use = run.a_set_id not in set_ids
+            remaining_bytes -= is_first_use * layout.a.resident_bytes
+            remaining_bytes -= (run.b_set_id not in set_ids) * layout.b.resident_bytes
+            fraction = (tuning.PACED_LOOKAHEAD_BLOCK_COUNT - distance) / tuning.PACED_BLOCK_COUNT
+            if remaining_bytes < 0 or fraction <= 0:
+                return
+            if is_first_use and distance and job.spec.paths.is_dealt and job.spec.is_a_reused:
+                for index in job.pending[::-1][: int(fraction * len(job.pending))]:
+                    for part_index in range(layout.a.part_count):
+                        yield Demand(job, window.list_reused_shares(job, index, part_index)[:1])
+            set_ids |= {run.a_set_id, run.b_set_id}
+            distance += len(job.pending)
 
     def _count_cells_in_reach(self, cell_shares: list[list[Share]]) -> int:
         """Return how many of the first cells have shares that fit the workers' caches together."""

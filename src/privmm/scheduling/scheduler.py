@@ -11,6 +11,7 @@ from collections import defaultdict
 from privmm.protocol.commands import Outbox
 from privmm.protocol.counters import Counters
 from privmm.scheduling import invariants
+from privmm.scheduling.balancing import SegmentBalancer
 from privmm.scheduling.deadlines import Deadlines
 from privmm.scheduling.events import Event, ReleaseBlock, ShardBacklogChanged
 from privmm.scheduling.fleet import Fleet
@@ -44,6 +45,7 @@ class Scheduler:
         self._tasks = TaskAssigner(self.fleet, self._shares, self._queues, policies, outbox)
         self._reviewer = PlanReviewer(self.fleet, self._shares, self._queues, self.window, policies, outbox)
         self._prefetcher = Prefetcher(self.fleet, self._shares, self.window, self._queues, policies)
+        self._balancer = SegmentBalancer(self.fleet, self.window, self._shares.dispatcher)
         self._handlers = EventHandlers(
             self.fleet,
             self._shares,
@@ -61,7 +63,7 @@ class Scheduler:
     def handle_event(self, event: Event, now: float) -> None:
         """Record `event`, and send the commands that follow from it alone. `advance` makes all choices."""
         self._handlers.by_type[type(event)](event, now)
-        if type(event) is not ShardBacklogChanged or self._shares.dispatcher.waiting:
+        if type(event) is not ShardBacklogChanged or self._balancer.has_segments:
             self.advance_at = self._advanced_at + self._handlers.advance_interval_s
 
     def advance(self, now: float) -> None:
@@ -91,6 +93,7 @@ class Scheduler:
         self._tasks.assign_early_tasks(self.window.early_cells.values(), now)
         self._prefetcher.order_shares(now)
         self._shares.dispatcher.flush_orders()
+        self._balancer.assign_segments(now)
         update_at = self._handlers.update_at if self.window.jobs else math.inf
         wakeup_at = min(resume_at, update_at, *(cell.check_at for cell in timed_cells))
         self._advanced_at, self.advance_at = now, max(wakeup_at, now + self._handlers.advance_interval_s)

@@ -61,7 +61,7 @@ class SegmentDispatcher:
         size_bytes = share.spec.packed_bytes * len(self._fleet.usable)
         is_long = (
             segment_count > 1 or share.paths.is_dealt
-        ) and size_bytes > segment_count * self._get_backlog_bytes()
+        ) and size_bytes > segment_count * self._fleet.free_backlog_bytes
         is_behind = is_first and any(other.size_class == share.size_class for other in self.waiting)
         if is_first and (is_long or is_behind) and not self._is_projected(share):
             self.waiting[share] = 0
@@ -78,15 +78,19 @@ class SegmentDispatcher:
             for segment in share.segments[: self.waiting.get(share)]:
                 self._send_segment(share, segment, workers & share.holders.pending)
         self._orders.clear()
-        for share in sorted(self.waiting, key=lambda share: share.size_class):
-            for index in range(self.waiting[share], len(share.segments)):
-                shard = min(self._fleet.live_shards, key=lambda shard: shard.queued_bytes)
-                if shard.queued_bytes >= self._get_backlog_bytes():
-                    return
-                share.segments[index] = replace(share.segments[index], shard=shard.name)
-                self.waiting[share] = index + 1
-                self._send_segment(share, share.segments[index], share.holders.pending)
-            del self.waiting[share]
+
+    def assign_segment(self, share: Share, index: int, shard: FleetShard) -> None:
+        """Have `shard` send the first waiting segment of `share`, or one that another shard has begun."""
+        segment = share.segments[index]
+        if index == self.waiting.get(share):
+            self.waiting[share] += 1
+        else:
+            keys = self._fleet.list_keys(share.holders.pending)
+            self._outbox.send_to_shard(segment.shard, CancelSegment(segment, keys))
+        share.segments[index] = replace(segment, shard=shard.name)
+        self._send_segment(share, share.segments[index], share.holders.pending)
+        if self.waiting.get(share, len(share.segments)) == len(share.segments):
+            self.waiting.pop(share, None)
             self._announce_segments(share)
 
     def move_segments(self, share: Share, lost_shard: FleetShard) -> None:
@@ -126,9 +130,6 @@ class SegmentDispatcher:
             segments.append(kept.get(tile) or SegmentSpec(shard.name, spec.sharing_id, tile, stop_tile))
             tile = segments[-1].stop_tile
         return segments
-
-    def _get_backlog_bytes(self) -> float:
-        return tuning.SEGMENT_BACKLOG_S * self._fleet.shard_bytes_per_second
 
     def _get_dealer_memory_bytes(self) -> int:
         return get_dealer_memory_bytes(self._fleet.pace.memory_bytes, len(self._fleet.live_shards))

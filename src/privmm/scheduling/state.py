@@ -98,6 +98,19 @@ class Job:
         """Whether the consumer is on a coordinator's machine, and `shard` is on another."""
         return bool(self.spec.local_coordinators) and shard.coordinator not in self.spec.local_coordinators
 
+    def count_readable_bytes(self) -> int:
+        """Return the size of the decoded blocks that follow no missing one. A consumer reads in order."""
+        size_bytes, part_count = 0, self.spec.layout.a.part_count
+        for index, block in sorted(self.blocks.items()):
+            if (
+                block.cells
+                or block.opened_part_count < part_count
+                or (self.pending and self.pending[-1] < index)
+            ):
+                break
+            size_bytes += block.size_bytes
+        return size_bytes
+
     def get_priority(self, block_index: int) -> Priority:
         return self.spec.size_class, self.spec.group, self.spec.block_offset + block_index, self.sequence
 

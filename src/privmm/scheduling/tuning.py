@@ -42,6 +42,8 @@ CONSUMER_MEMORY_FRACTION = 0.5
 MAX_BORROWING_FACTOR = 3
 """While that memory has room, a consumer may use this many times its quota. Otherwise the jobs of all
 consumers would advance together, and a worker would need all their shares of B in memory at once."""
+UNREAD_QUOTA_FRACTION = 0.5
+"""Of the quota without borrowing. A consumer that leaves more unread is taken to lack its machine's cores."""
 URGENT_MEMORY_FRACTION = 0.1
 """A cell may exceed a shard's capacity by this much if a less urgent class fills it, so small jobs never
 wait."""
@@ -115,6 +117,8 @@ MAX_REFUSED_FRACTION = 0.05
 MAX_LOOKAHEAD_CELL_COUNT = 1024
 LOOKAHEAD_CELLS_PER_CHANGE = 128
 """Shares are sent for this many cells ahead. Each change of the window pays for rebuilding a part of that."""
+PACED_LOOKAHEAD_BLOCK_COUNT, PACED_BLOCK_COUNT = 2700, 1920
+"""A dealt input's stripes are ordered from this far ahead of its first job, evenly over so many blocks."""
 LOOKAHEAD_CACHE_FRACTION = 0.6
 """Of a worker's cache. The rest keeps shares that later cells use again, which a longer lookahead would
 evict."""
@@ -131,6 +135,10 @@ MAX_SEGMENT_S = 10.0
 """A longer segment would leave other shards idle, and hold its plaintext's memory for too long."""
 SEGMENT_BACKLOG_S = 1.0
 """A shard with less to send takes another long segment. It lasts for two of the shard's reports."""
+SEGMENT_MOVE_FACTOR = 1.5
+"""Another shard starts a long segment again if its rest would take this multiple of the usual time."""
+DECODING_LOAD_FACTOR = 4
+"""A byte of a block that is being decoded counts as this many that its machine has yet to send."""
 FREE_LOSS_COUNT = 2
 """After this many shares lost in use, a worker waits for the next: ORDER_LATENCY_S, doubled for each loss."""
 MAX_PAUSE_EXPONENT = 10

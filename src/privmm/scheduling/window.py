@@ -42,6 +42,8 @@ class Window:
         """The open cells that lack pieces, most urgent first."""
         self.early_cells: dict[int, Cell] = {}
         """By cell ID, oldest first."""
+        self.saturated_coordinators: set[str] = set()
+        """Their cores are left to their consumers, which no other machine can relieve of reading."""
         self.may_open = False
         self._has_moved = False
         """Whether cells have opened since early cells were last added."""
@@ -89,10 +91,14 @@ class Window:
             self._shares.get_share(job, "b", group * layout.a.part_count + part_index),
         )
 
+    def get_next_block_size(self, job: Job) -> int:
+        return _get_block_size(*self.get_block_shares(job, job.pending[-1], 0))
+
     def open_cells(self) -> None:
         self.may_open, self._has_moved = False, True
         if not self._fleet.usable:
             return
+        self.saturated_coordinators = self._find_saturated_coordinators()
         max_count = count_window_cells(len(self._fleet.live_shards))
         class_counts = Counter(cell.task.size_class for cell in self.cells.values())
         for partial_block in list(self._partial_blocks):
@@ -212,9 +218,13 @@ class Window:
     def _count_consumers(self) -> int:
         return len({job.spec.run.consumer_id for job in self.jobs.values()} - {None})
 
+    def _get_pool_bytes(self) -> float:
+        return tuning.CONSUMER_MEMORY_FRACTION * sum(
+            shard.capacity_bytes for shard in self._fleet.live_shards
+        )
+
     def _get_quota_bytes(self, consumer_count: int) -> float:
-        capacity_bytes = sum(shard.capacity_bytes for shard in self._fleet.live_shards)
-        pool_bytes = tuning.CONSUMER_MEMORY_FRACTION * capacity_bytes
+        pool_bytes = self._get_pool_bytes()
         factor = tuning.MAX_BORROWING_FACTOR if self._consumer_bytes.total() <= pool_bytes else 1
         return factor * pool_bytes / max(1, consumer_count)
 
@@ -222,6 +232,17 @@ class Window:
         """Return the consumers whose open blocks exceed their quota."""
         quota_bytes = self._get_quota_bytes(self._count_consumers())
         return {key for key, size_bytes in self._consumer_bytes.items() if size_bytes > quota_bytes}
+
+    def _find_saturated_coordinators(self) -> set[str]:
+        """Return the machines of the consumers that leave many decoded blocks unread."""
+        max_bytes = tuning.UNREAD_QUOTA_FRACTION * self._get_pool_bytes() / max(1, self._count_consumers())
+        unread_bytes, names = Counter[str | None](), set[str]()
+        for job in self.jobs.values():
+            if job.blocks and job.spec.local_coordinators:
+                unread_bytes[job.spec.run.consumer_id] += job.count_readable_bytes()
+                if unread_bytes[job.spec.run.consumer_id] > max_bytes:
+                    names |= job.spec.local_coordinators
+        return names
 
     def _reserve_block(self, block: Block, sign: int) -> None:
         block.shard.reserved_bytes += sign * block.size_bytes
@@ -253,17 +274,11 @@ class Window:
             return (shard.cell_count + 1) / shard.speed - lead, shard.reserved_bytes
 
         shards = self._iterate_shards(_get_block_size(a, b) + _get_cell_size(a, b), job)
-        if any(shard.coordinator != job.avoided_coordinator for shard in self._fleet.live_shards):
-            shards = (shard for shard in shards if shard.coordinator != job.avoided_coordinator)
-        # A machine whose own consumer cannot keep up computes no block for a consumer on another.
-        full_ids, local = self._find_full_consumers(), job.spec.local_coordinators
-        if full_ids and any(
-            shard.coordinator in local and shard.coordinator != job.avoided_coordinator
-            for shard in self._fleet.live_shards
-        ):
-            specs = (item.spec for item in self.jobs.values() if item.spec.run.consumer_id in full_ids)
-            busy_names = {name for spec in specs for name in spec.local_coordinators} - local
-            shards = (shard for shard in shards if shard.coordinator not in busy_names)
+        names = {shard.coordinator for shard in self._fleet.live_shards}
+        names = names - {job.avoided_coordinator} or names
+        if job.spec.local_coordinators:
+            names = names - self.saturated_coordinators or names
+        shards = (shard for shard in shards if shard.coordinator in names)
         return min(shards, key=get_load, default=None)
 
     def _find_local_block(
@@ -286,7 +301,7 @@ class Window:
         return None
 
     def _open_block(self, job: Job, shard: FleetShard) -> Block:
-        size_bytes = _get_block_size(*self.get_block_shares(job, job.pending[-1], 0))
+        size_bytes = self.get_next_block_size(job)
         block = Block(next(self._ids), job, job.pending.pop(), shard, size_bytes)
         self.blocks[block.id] = job.blocks[block.index] = block
         job.last_opened_index = max(job.last_opened_index, block.index)

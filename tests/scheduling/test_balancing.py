@@ -1,0 +1,121 @@
+"""Segments go to the least loaded machines, ahead of need and away from slow shards."""
+
+from collections import Counter
+
+import pytest
+
+from privmm.planning.paths import Paths
+from privmm.protocol.commands import CancelSegment, OpenCell, SendSegment
+from privmm.scheduling import events, tuning
+from tests.scheduling.harness import Harness, build_spec
+
+SHARDS = ["c0/0", "c1/0", "c2/0"]
+DEALT_PATHS = Paths(is_dealt=True, is_collected=False)
+SHARD_BYTES_PER_SECOND = 2e6
+"""A stripe for 20 workers is then a long segment."""
+
+
+def create_harness(shard_memory_bytes=1 << 30, held=(), **status):
+    harness = Harness(worker_count=0, shard_count=0)
+    for name in SHARDS:
+        harness.send_event(events.ShardJoined(name, shard_memory_bytes))
+    for key in (f"w{index}" for index in range(20)):
+        harness.add_worker(key, held, **status)
+    return harness
+
+
+def add_job(harness, name, stripe_count, **options):
+    options = {
+        "reused": "ab",
+        "paths": DEALT_PATHS,
+        "shard_bytes_per_second": SHARD_BYTES_PER_SECOND,
+    } | options
+    harness.add_job(name, stripe_count, **{"a": "a", "b": "b"} | options)
+
+
+def list_senders(harness, sharing_id):
+    commands = harness.list_commands(SendSegment)
+    return [shard for shard, command in commands if command.segment.sharing_id == sharing_id]
+
+
+def report_backlogs(harness, duration_s, fractions):
+    """Advance by `duration_s`, in which each shard sends its fraction in `fractions` of its backlog."""
+    harness.now += duration_s
+    for name, fraction in zip(SHARDS, fractions, strict=True):
+        queued_bytes = harness.scheduler.fleet.shards[name].queued_bytes
+        harness.send_event(events.ShardBacklogChanged(name, int((1 - fraction) * queued_bytes)))
+    harness.advance()
+
+
+@pytest.mark.parametrize(("sent_fraction", "expected_count"), [(0.2, 2), (0.45, 1)])
+def test_segment_moves_if_starting_it_again_is_much_faster(sent_fraction, expected_count):
+    harness = create_harness(held=["b-0"])
+    add_job(harness, "job", 3)
+    [sharing_id] = [f"a-{index}" for index in range(3) if list_senders(harness, f"a-{index}") == ["c0/0"]]
+    report_backlogs(harness, 9, [sent_fraction, 0.9, 0.9])
+    assert list_senders(harness, sharing_id) == ["c0/0"]
+    report_backlogs(harness, 2, [0, 1, 1])
+    senders = list_senders(harness, sharing_id)
+    assert len(senders) == len(set(senders)) == expected_count
+    assert [shard for shard, _ in harness.list_commands(CancelSegment)] == senders[:-1]
+
+
+def test_segment_moves_only_once():
+    harness = create_harness(held=["b-0"])
+    add_job(harness, "job", 3)
+    report_backlogs(harness, 9, [0, 0.9, 0.9])
+    report_backlogs(harness, 2, [0, 1, 1])
+    for _ in range(5):
+        report_backlogs(harness, 30, [1, 0, 0])
+    assert len(harness.list_commands(CancelSegment)) == 1
+
+
+def test_machine_that_decodes_gets_no_segment_while_others_are_less_loaded():
+    harness = create_harness(held=["b-0", *(f"a-{index}" for index in range(90))])
+    add_job(harness, "first", 90)
+    for index, cell_id in enumerate(harness.cell_ids):
+        if harness.scheduler.window.cells[cell_id].block.shard.name == "c0/0":
+            harness.deliver_pieces([f"w{worker_index}" for worker_index in range(7)], index)
+    add_job(harness, "second", 4, a="other", b="short", inner=500)
+    assert {shard for shard, _ in harness.list_commands(SendSegment)} == {"c1/0", "c2/0"}
+
+
+@pytest.mark.parametrize(("is_read", "expected_names"), [(True, set(SHARDS)), (False, {"c1/0", "c2/0"})])
+def test_machine_whose_consumer_leaves_blocks_unread_gets_no_block_or_segment(is_read, expected_names):
+    harness = create_harness(3_700_000, ["b-0", *(f"a-{index}" for index in range(99))])
+    add_job(harness, "first", 99, consumer="part", local_coordinators=frozenset(["c0"]))
+    window = harness.scheduler.window
+    for _ in range(2):
+        harness.commands.clear()
+        for cell in list(window.cells.values()):
+            harness.send_event(events.CellClosed(cell.task.cell_id))
+            if is_read:
+                harness.send_event(events.ReleaseBlock(cell.block.id))
+        harness.advance()
+    assert {shard for shard, _ in harness.list_commands(OpenCell)} == expected_names
+    add_job(harness, "second", 3, a="other")
+    assert {shard for shard, _ in harness.list_commands(SendSegment)} == expected_names
+
+
+@pytest.mark.parametrize(("cache_share_count", "expected_counts"), [(100, [0, 5, 10, 15]), (35, [0] * 4)])
+def test_next_dealt_input_is_sent_at_the_pace_of_the_jobs_before_it(
+    monkeypatch, cache_share_count, expected_counts
+):
+    monkeypatch.setattr(tuning, "MAX_LOOKAHEAD_CELL_COUNT", 10)
+    monkeypatch.setattr(tuning, "PACED_LOOKAHEAD_BLOCK_COUNT", 91)
+    monkeypatch.setattr(tuning, "PACED_BLOCK_COUNT", 80)
+    held = ["b-0", *(f"a-{index}" for index in range(20))]
+    harness = create_harness(3_700_000, held, memory_bytes=cache_share_count * 800_000)
+    for index in range(6):
+        input_id = "a" if index < 5 else "next"
+        spec = build_spec(
+            f"job{index}", 20, a=input_id, b="b", reused="ab", paths=DEALT_PATHS, group=(index,)
+        )
+        harness.send_event(events.StartJob(spec))
+    counts = []
+    for index in range(4):
+        harness.advance()
+        harness.deliver_shares()
+        counts.append(Counter(item.partition("-")[0] for item in harness.list_ordered_shares("w0"))["next"])
+        harness.send_event(events.StopJob(f"job{index}"))
+    assert counts == expected_counts
