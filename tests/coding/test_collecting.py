@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from privmm.coding.decoding import WrongResult, decode_stripe, finish_interpolation
-from privmm.coding.pads import add_pad, split_residues
+from privmm.coding.pads import add_pad, generate_pad, split_residues
 from privmm.coding.parameters import Code
 from privmm.field.packed_rows import RowCombiner
 from privmm.field.packing import pack_residues, unpack_residues
-from privmm.field.pad_streams import PAD_RANGE_LENGTH, RANGE_SIZE, SPARE_COUNT, sample_pad
+from privmm.field.pad_streams import PAD_RANGE_LENGTH, RANGE_SIZE, SPARE_COUNT, add_sampled_pad
 from privmm.field.primes import PRIMES, get_packed_size
 from privmm.protocol.collecting_messages import Interpolate, OpenCollection
 from privmm.worker.peers.collector import PartStore
@@ -61,11 +61,11 @@ def test_resampling_replaces_each_invalid_candidate_by_the_next_valid_spare():
     codes = np.concatenate([blocks.reshape(-1, 96) & 0xFFF, high_codes], axis=1).ravel().astype(int)
     is_invalid = codes >= PRIMES[prime_index]
     codes[is_invalid] = [code for code in spares if code < PRIMES[prime_index]][: is_invalid.sum()]
-    sample_pad(row[None], count, prime_index)
+    assert add_sampled_pad(row, None, count, prime_index, 1)
     residues = unpack_part(row[: get_packed_size(count)], prime_index, count)
     assert np.array_equal(residues + PRIMES[prime_index] // 2, codes[:count])
     with pytest.raises(ValueError, match="SPARE_COUNT=192"):
-        sample_pad(np.full((1, RANGE_SIZE), 0xFF, np.uint8), 1, 0)
+        add_sampled_pad(np.full(RANGE_SIZE, 0xFF, np.uint8), None, 1, 0, 1)
 
 
 def test_padded_zeros_are_uniform_and_differ_by_key_prime_and_range():
@@ -81,7 +81,23 @@ def test_padded_zeros_are_uniform_and_differ_by_key_prime_and_range():
     assert np.abs(np.corrcoef(pads) - np.eye(len(pads))).max() < 0.03
 
 
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("count", [1, 127, 4096, 4097, 100_001])
+def test_padded_part_is_the_canonical_sum(count, sign):
+    rng = np.random.default_rng(count)
+    for prime_index, prime in enumerate(PRIMES):
+        key, half = rng.bytes(32), prime // 2
+        pad = unpack_part(generate_pad(key, prime_index, count), prime_index, count)
+        for values in rng.integers(-half, half + 1, count), np.full(count, half), np.full(count, -half):
+            padded = add_pad(pack_part(values, prime_index), key, prime_index, count, sign)
+            assert np.array_equal(padded, pack_part(reduce_centred(values + sign * pad, prime), prime_index))
+
+
 def test_malformed_part_gets_no_pad():
+    for count, index, byte in (8193, 7000, 0xFF), (8193, 12288, 0xFF), (1, 0, 0):
+        part = np.zeros(get_packed_size(count), np.uint8)
+        part[index : index + 2] = byte, 0xFF if byte else 0x10  # An invalid code, or nonzero padding bits.
+        assert add_pad(part, bytes(32), 0, count) is None
     assert add_pad(np.zeros(4, np.uint8), bytes(32), 0, 2) is None
     assert add_pad(np.full(3, 0xFF, np.uint8), bytes(32), 0, 2) is None
 

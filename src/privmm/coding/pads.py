@@ -8,12 +8,10 @@ subtracts the interpolated pads from the collector's result.
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from privmm.field.packed_rows import RowCombiner
-from privmm.field.pad_streams import PAD_RANGE_LENGTH, RANGE_SIZE, sample_pad
+from privmm.field.pad_streams import PAD_RANGE_LENGTH, RANGE_SIZE, add_sampled_pad
 from privmm.field.primes import Bytes, get_packed_size
 
-_RANGES_PER_CALL = 16
-_ZEROS = memoryview(bytes(_RANGES_PER_CALL * RANGE_SIZE))
+_ZEROS = memoryview(bytes(16 * RANGE_SIZE))
 
 
 def split_residues(residue_count: int, range_length: int) -> list[tuple[slice, int]]:
@@ -25,22 +23,23 @@ def split_residues(residue_count: int, range_length: int) -> list[tuple[slice, i
     ]
 
 
+def _generate_key_stream(key: bytes, prime_index: int, residue_count: int) -> Bytes:
+    # GCM's key stream is AES-CTR, which OpenSSL computes twice as fast in this mode. No tag is used.
+    context = Cipher(algorithms.AES256(key), modes.GCM(prime_index.to_bytes(12))).encryptor()
+    stream = np.empty(-(-residue_count // PAD_RANGE_LENGTH) * RANGE_SIZE, np.uint8)
+    for start in range(0, stream.size, len(_ZEROS)):
+        context.update_into(_ZEROS[: stream.size - start], stream[start:].data)
+    return stream
+
+
 def generate_pad(key: bytes, prime_index: int, residue_count: int) -> Bytes:
     """Return the packed pad of `key`."""
-    # GCM's key stream is AES-CTR, which OpenSSL computes twice as fast in this mode. No tag is used.
-    stream = Cipher(algorithms.AES256(key), modes.GCM(prime_index.to_bytes(12))).encryptor()
-    ranges = np.empty((-(-residue_count // PAD_RANGE_LENGTH), RANGE_SIZE), np.uint8)
-    for start in range(0, len(ranges), _RANGES_PER_CALL):
-        out = ranges[start : start + _RANGES_PER_CALL].reshape(-1)
-        stream.update_into(_ZEROS[: out.size], out.data)
-    sample_pad(ranges, residue_count, prime_index)
-    return ranges[:, : get_packed_size(PAD_RANGE_LENGTH)].reshape(-1)[: get_packed_size(residue_count)]
+    stream = _generate_key_stream(key, prime_index, residue_count)
+    add_sampled_pad(stream, None, residue_count, prime_index, 1)
+    return stream[: get_packed_size(residue_count)]
 
 
 def add_pad(part: Bytes, key: bytes, prime_index: int, residue_count: int, sign: int = 1) -> Bytes | None:
     """Return `part` plus `sign` times the pad of `key`, or None if it is not `residue_count` residues."""
-    if part.size != get_packed_size(residue_count):
-        return None
-    pad = generate_pad(key, prime_index, residue_count)[None]
-    combiner = RowCombiner(np.array([[sign]], np.int16), prime_index, [0])
-    return pad[0] if combiner.combine_rows(pad, residue_count, pad, part[None]) else None
+    stream = _generate_key_stream(key, prime_index, residue_count)
+    return stream[: part.size] if add_sampled_pad(stream, part, residue_count, prime_index, sign) else None

@@ -14,6 +14,7 @@ from contextlib import nullcontext
 import numpy as np
 
 from privmm.field.aes import AES_BLOCK_SIZE, ROUND_KEYS_SIZE, build_counters, encrypt_vectors, expand_key
+from privmm.field.copying import clear_bytes
 from privmm.field.jit import Kernel, allocate_aligned, define_subroutine, get_address, get_scratch_address
 from privmm.field.packing import (
     BLOCK_LENGTH,
@@ -21,11 +22,10 @@ from privmm.field.packing import (
     CODE_MASK,
     pack_row,
     split_codes,
-    store_block,
     unpack_range,
 )
 from privmm.field.panels import PANEL_WIDTH, WORD_SIZE, get_panels_size, interleave_rows
-from privmm.field.primes import PRIMES, Bytes
+from privmm.field.primes import PRIMES, Bytes, get_packed_size
 from privmm.field.simd import (
     INT16X32,
     INT64,
@@ -37,6 +37,7 @@ from privmm.field.simd import (
     emit_loop,
 )
 from privmm.field.tuning import HAS_VBMI2
+from privmm.field.validation import check_output
 
 PAD_RANGE_LENGTH = 1 << 12
 SPARE_COUNT = 192
@@ -48,6 +49,7 @@ _FIRST_COUNTER = 2  # As in GCM.
 # A stream's state holds its round keys, the address of its next spare, and the valid spares of its range.
 _CURSOR_OFFSET, _SPARES_OFFSET = ROUND_KEYS_SIZE, 256
 STATE_SIZE = _SPARES_OFFSET + 2 * SPARE_COUNT + VECTOR_SIZE
+_INVALID_PART, _TOO_FEW_SPARES = 1, 2
 
 
 def _load_vectors(source: Value, count: int) -> list[Value]:
@@ -74,35 +76,58 @@ def _sample_block(words: list[Value], spare: Variable, prime: Value) -> list[Val
 
 
 @define_intrinsic
-def _resample_range(row: Value, block_count: Value, prime: Value, scratch: Value) -> Value:
-    """Replace the invalid codes of a range in place. Return the size of the valid spares that are left."""
-    stop = _store_spares(scratch, _load_vectors(row + block_count * BLOCK_SIZE, _SPARE_VECTOR_COUNT), prime)
-    spare = Variable(scratch)
-    with emit_loop(block_count) as index:
-        block = row + index * BLOCK_SIZE
-        store_block(block, _sample_block(_load_vectors(block, 3), spare, prime))
+def _add_range(
+    residues: Value, row: Value, block_count: Value, sign: Value, prime: Value, spares: Value
+) -> Value:
+    """Add `sign` times the pad's range at `row` to `residues`. Return the size of the valid spares left."""
+    stop = _store_spares(spares, _load_vectors(row + block_count * BLOCK_SIZE, _SPARE_VECTOR_COUNT), prime)
+    spare, half = Variable(spares), prime >> 1
+    with emit_loop(block_count) as block:
+        for index, codes in enumerate(
+            _sample_block(_load_vectors(row + block * BLOCK_SIZE, 3), spare, prime)
+        ):
+            target = residues + block * (2 * BLOCK_LENGTH) + index * VECTOR_SIZE
+            total = target.load(INT16X32) + (codes - half) * sign
+            total = total.compare(">", half).select(total - prime, total)
+            target.store((total + half).compare("<", 0).select(total + prime, total))
     return stop - spare.value
 
 
 @Kernel
-def _sample_pad(stream: int, count: int, prime: int, scratch: int) -> int:
+def _add_pad(stream: int, part: int, count: int, sign: int, prime: int, scratch: int) -> int:
+    """A range of the sum is shorter than its key stream, so it overwrites none that is still needed."""
     for start in range(0, count, PAD_RANGE_LENGTH):
         row, length = stream + start // PAD_RANGE_LENGTH * RANGE_SIZE, min(PAD_RANGE_LENGTH, count - start)
-        if _resample_range(row, -(-length // BLOCK_LENGTH), prime, scratch) < 0:
-            return 1
-        if length % BLOCK_LENGTH:
-            block = row + length // BLOCK_LENGTH * BLOCK_SIZE
-            unpack_range(scratch, block, BLOCK_LENGTH, 0, BLOCK_LENGTH, prime)
-            pack_row(block, scratch, length % BLOCK_LENGTH, prime)
+        if not part:
+            clear_bytes(scratch, 2 * length)
+        elif unpack_range(scratch, part, count, start, start + length, prime):
+            return _INVALID_PART
+        if (
+            _add_range(scratch, row, -(-length // BLOCK_LENGTH), sign, prime, scratch + 2 * PAD_RANGE_LENGTH)
+            < 0
+        ):
+            return _TOO_FEW_SPARES
+        pack_row(stream + start * 3 // 2, scratch, length, prime)
     return 0
 
 
-def sample_pad(ranges: Bytes, residue_count: int, prime_index: int) -> None:
-    """Overwrite the start of each row of the key stream `ranges` with that range of the pad, packed."""
-    if ranges.shape != (-(-residue_count // PAD_RANGE_LENGTH), RANGE_SIZE) or not ranges.flags.carray:
-        raise ValueError(f"ranges {ranges.shape} must be the key stream of residue_count={residue_count}")
-    if _sample_pad(get_address(ranges), residue_count, PRIMES[prime_index], get_scratch_address()):
+def add_sampled_pad(
+    stream: Bytes, part: Bytes | None, residue_count: int, prime_index: int, sign: int
+) -> bool:
+    """Overwrite the start of the key `stream` with the packed sum of `part` and `sign` times its pad.
+
+    Return False if `part` is not `residue_count` packed residues. None stands for zeros.
+    """
+    check_output(stream, np.uint8, (-(-residue_count // PAD_RANGE_LENGTH) * RANGE_SIZE,))
+    if sign not in (1, -1):
+        raise ValueError(f"sign must be 1 or -1, got {sign}")
+    if part is not None and (part := np.frombuffer(part, np.uint8)).size != get_packed_size(residue_count):
+        return False
+    arguments = residue_count, sign, PRIMES[prime_index], get_scratch_address()
+    error = _add_pad(get_address(stream), 0 if part is None else get_address(part), *arguments)
+    if error == _TOO_FEW_SPARES:
         raise ValueError(f"a range has more than SPARE_COUNT={SPARE_COUNT} invalid candidates")
+    return not error
 
 
 @Kernel
