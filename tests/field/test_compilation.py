@@ -68,6 +68,21 @@ def test_pads_and_macs_in_256_bit_registers():
     assert " passed" in wait_for_output(process)
 
 
+def test_no_kernel_emits_an_x86_intrinsic_for_arm64(tmp_path):
+    """ARM64 has a feature named `aes` too. The host compiles the code that the features of ARM64 select."""
+    script = """
+from privmm.field import code_cache
+code_cache.TARGET = ("aarch64-unknown-linux-gnu", "neoverse-n1", "+aes,+crc,+neon,+sha2")
+from privmm.field.compilation import compile_kernels
+from privmm.field.simd import Value
+call, names = Value.call, set()
+Value.call = lambda self, name, *arguments: names.add(name) or call(self, name, *arguments)
+compile_kernels()
+print(bool(names), [name for name in names if "x86" in name])
+"""
+    assert wait_for_output(start_python("-c", script, NUMBA_CACHE_DIR=str(tmp_path))) == "True []\n"
+
+
 @pytest.mark.parametrize("name", ["AMD_VNNI_TUNING", "AVX512_TUNING", "DEFAULT_TUNING"])
 def test_every_tuning_on_this_cpu(name, tmp_path):
     script = f"""

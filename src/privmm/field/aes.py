@@ -7,10 +7,11 @@ from typing import Any
 
 from llvmlite import ir
 
+from privmm.field.code_cache import TARGET
 from privmm.field.simd import INT8, INT16, INT32, INT32X16, INT64, VECTOR_SIZE, Value, define_intrinsic
 from privmm.field.tuning import CPU_FEATURES, HAS_AVX512
 
-HAS_AES = "+aes" in CPU_FEATURES
+HAS_AES = TARGET[0].startswith("x86_64") and "+aes" in CPU_FEATURES  # ARM64 has this feature too.
 AES_BLOCK_SIZE = 16
 _ROUND_COUNT = 14
 ROUND_KEYS_SIZE = (_ROUND_COUNT + 1) * AES_BLOCK_SIZE
