@@ -259,6 +259,8 @@ async def run_worker(arguments, index, directory, pipe, tunnel):
         result = {
             key: round((value - before[key]) / count, 1) for key, value in worker.read_counters().items()
         }
+        kernel_ms = result["task_thread_cpu_ms"] + result.get("helper_cpu_ms", 0)
+        result["kernel_fraction"] = round(kernel_ms / 2 / result["period_ms"], 3)
         result["peak_mib"] = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
         print(json.dumps({"tasks_per_second": round(count / arguments.duration_s, 2), **result}), flush=True)
         await asyncio.sleep(0.5)
