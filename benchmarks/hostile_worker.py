@@ -32,9 +32,9 @@ class SlowCollectorNetwork(ProfiledNetwork):
 class SlowedWorker(ProfiledWorker):
     slowdown = 1
 
-    def compute_piece(self, a, b, cancelled):
+    def compute_piece(self, a, b, thread_count, cancelled):
         started_at = time.monotonic()
-        piece = super().compute_piece(a, b, cancelled)
+        piece = super().compute_piece(a, b, thread_count, cancelled)
         cancelled.wait((self.slowdown - 1) * (time.monotonic() - started_at))
         return piece
 

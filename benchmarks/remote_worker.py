@@ -52,18 +52,20 @@ class SwingingWorker(ProfiledWorker):
         self._trace.counts[f"{spec.side}_bytes"] += payload.nbytes
         super().store_tile(spec, tile_index, payload)
 
-    def compute_piece(self, a, b, cancelled):
+    def compute_piece(self, a, b, thread_count, cancelled):
         arguments, started_at, started_cpu_s = self._arguments, time.monotonic(), time.thread_time()
         trace = self._trace
-        trace.is_multiplying = True
-        piece = super().compute_piece(a, b, cancelled)
-        trace.is_multiplying, trace.is_slowed = False, True
+        trace.thread_counts["computing"] += thread_count
+        piece = super().compute_piece(a, b, thread_count, cancelled)
+        trace.thread_counts["computing"] -= thread_count
+        trace.thread_counts["slowed"] += thread_count
         period_index = int(time.time() // arguments.swing_period_s)
         if self._index in draw_slowed_indexes(period_index, arguments.workers, arguments.slowed):
             cancelled.wait(SLOWDOWN * (time.thread_time() - started_cpu_s) - (time.monotonic() - started_at))
-        trace.is_slowed = False
+        trace.thread_counts["slowed"] -= thread_count
         trace.counts["cancelled_tasks"] += cancelled.is_set()
-        trace.task_durations_ms.append(round(1000 * (time.monotonic() - started_at)))
+        thread_fraction = thread_count / self._state.thread_count
+        trace.task_durations_ms.append(round(1000 * thread_fraction * (time.monotonic() - started_at)))
         return piece
 
 

@@ -205,9 +205,9 @@ class LoadedWorker(SwingingWorker):
         self.peers.permits_loopback = lambda: True
         self._traffic_cost.add_payload = lambda size, is_sent=False: os.write(tunnel, size.to_bytes(4))
 
-    def compute_piece(self, a, b, cancelled):
+    def compute_piece(self, *arguments):
         started_at, started_cpu_s = time.monotonic(), time.thread_time()
-        piece = super().compute_piece(a, b, cancelled)
+        piece = super().compute_piece(*arguments)
         self.totals.update(
             task_ms=1e3 * (time.monotonic() - started_at),
             task_thread_cpu_ms=1e3 * (time.thread_time() - started_cpu_s),
@@ -257,7 +257,8 @@ async def run_worker(arguments, index, directory, pipe, tunnel):
         await asyncio.sleep(arguments.duration_s)
         count = script.task_count - first_count
         result = {
-            key: round((value - before[key]) / count, 1) for key, value in worker.read_counters().items()
+            key: round((value - before.get(key, 0)) / count, 1)
+            for key, value in worker.read_counters().items()
         }
         kernel_ms = result["task_thread_cpu_ms"] + result.get("helper_cpu_ms", 0)
         result["kernel_fraction"] = round(kernel_ms / 2 / result["period_ms"], 3)

@@ -9,19 +9,17 @@ SAMPLE_PERIOD_S, LINE_PERIOD_S = 0.1, 10
 
 
 class WorkerTrace:
-    """Samples the state of the worker's task slot, and appends the counts of each period as a JSON line."""
+    """Samples the state of the task threads, and appends the counts of each period as a JSON line."""
 
     def __init__(self, state, cache):
         self._state, self._cache = state, cache
         self.counts = Counter()
         self.task_durations_ms = []
-        self.is_multiplying = self.is_slowed = False
+        self.thread_counts = {"computing": 0, "slowed": 0}
 
-    def get_activity(self):
-        if self.is_multiplying or self.is_slowed:
-            return "computing" if self.is_multiplying else "slowed"
+    def get_idle_reason(self):
         tasks = self._state.tasks.values()
-        queued = [task.command for task in tasks if task.piece is None]
+        queued = [task.command for task in tasks if not task.thread_count]
         if any(self._holds_share(task.a) and self._holds_share(task.b) for task in queued):
             return "disk"
         if queued:
@@ -39,7 +37,9 @@ class WorkerTrace:
             while sampled_at < started_at + LINE_PERIOD_S:
                 await asyncio.sleep(SAMPLE_PERIOD_S)
                 previous, sampled_at = sampled_at, time.monotonic()
-                seconds[self.get_activity()] += sampled_at - previous
+                idle_count = max(0, self._state.thread_count - sum(self.thread_counts.values()))
+                for activity, count in (self.thread_counts | {self.get_idle_reason(): idle_count}).items():
+                    seconds[activity] += (sampled_at - previous) * count / self._state.thread_count
             counts, self.counts = self.counts, Counter()
             durations_ms, self.task_durations_ms = self.task_durations_ms, []
             line = {"time": time.time(), "seconds": {key: round(value, 2) for key, value in seconds.items()}}

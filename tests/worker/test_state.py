@@ -21,12 +21,12 @@ def create_task(cell_id, shard, width=LARGE_WIDTH, size_class=1, name="set"):
 class Driver:
     """Records the actions of a WorkerState whose memory holds two large shares."""
 
-    def __init__(self):
+    def __init__(self, thread_count=1):
         self.reports, self.offers, self.pieces, self.running = [], [], [], []
         self.shard_names = {"s0", "s1"}
         memory_bytes = 2 * create_task(0, None).a.resident_bytes
         self.cache = ShareCache(self, memory_bytes, 0, {}, self.send_report, lambda: self.state.start_tasks())
-        self.state = WorkerState(self, self.cache, self.shard_names)
+        self.state = WorkerState(self, self.cache, self.shard_names, thread_count)
 
     def receive_shares(self, task):
         for spec in task.a, task.b:
@@ -181,3 +181,47 @@ def test_shares_of_queued_tasks_stay_within_the_memory_budget():
         driver.receive_shares(task)
         driver.finish_computation()
     assert driver.offers == [("s0", index) for index in range(3)]
+
+
+def queue_tasks(thread_count, task_count):
+    """All tasks become ready at once, when their shares arrive."""
+    driver = Driver(thread_count)
+    for cell_id in range(task_count):
+        driver.state.receive_command(create_task(cell_id, "s0"))
+    driver.receive_shares(create_task(0, "s0"))
+    return driver
+
+
+@pytest.mark.parametrize(
+    ("thread_count", "task_count", "expected"),
+    [(2, 4, [1, 1]), (8, 6, [4, 4]), (2, 3, [2]), (1, 6, [1]), (3, 6, [3])],
+)
+def test_two_tasks_of_a_long_queue_run_on_half_of_the_threads_each(thread_count, task_count, expected):
+    assert [task.thread_count for task in queue_tasks(thread_count, task_count).running] == expected
+
+
+def test_no_thread_of_a_pair_idles_and_a_later_task_gets_all_threads_again():
+    driver = queue_tasks(2, 4)
+    for cell_ids in [0, 1], [1, 2], [2, 3], [3]:
+        assert [(task.command.cell_id, task.thread_count) for task in driver.running] == [
+            (cell_id, 1) for cell_id in cell_ids
+        ]
+        driver.finish_computation()
+    driver.state.receive_command(create_task(4, "s0"))
+    assert [task.thread_count for task in driver.running] == [2]
+
+
+def test_a_cancelled_task_keeps_its_threads_until_the_kernel_returns():
+    driver = queue_tasks(2, 4)
+    driver.state.receive_command(Cancel(0))
+    assert len(driver.running) == 2
+    driver.finish_computation()
+    assert [task.command.cell_id for task in driver.running] == [1, 2]
+
+
+def test_the_speed_of_a_task_on_half_of_the_threads_counts_twice():
+    drivers = queue_tasks(2, 4), queue_tasks(2, 1)
+    for driver in drivers:
+        driver.finish_computation()
+    paired_rate, single_rate = (driver.state.compute_rate.get_rate() for driver in drivers)
+    assert paired_rate == 2 * single_rate

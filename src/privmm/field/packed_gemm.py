@@ -31,6 +31,8 @@ _ROW_ALIGNMENT = 8
 _PREFETCH_ROW_COUNT = 4
 # Below this many multiply-adds for each thread, waking it takes longer than it saves.
 _MIN_THREAD_WORK = 1 << 24
+# Concurrent products share the helper threads, and none may wait for another's.
+_MAX_HELPER_COUNT = 1 << 16
 # The scratch memory holds a block of the left operand, its terms, Strassen's workspace, and the sum, which is
 # stored by column tile.
 _LEFT_TERMS_OFFSET = (_MAX_BLOCK_ROW_COUNT + TILE_ROW_COUNT) * LEFT_STRIDE
@@ -218,9 +220,9 @@ class _WorkQueue:
 
 
 @functools.cache
-def _get_executor(thread_count: int, process_id: int) -> ThreadPoolExecutor:
-    """Return this process's pool of `thread_count` threads. A forked child has none of its parent's."""
-    return ThreadPoolExecutor(thread_count, "privmm-kernel")
+def _get_executor(process_id: int) -> ThreadPoolExecutor:
+    """Return this process's pool, which starts threads on demand. A forked child has none of its parent's."""
+    return ThreadPoolExecutor(_MAX_HELPER_COUNT, "privmm-kernel")
 
 
 def _choose_block_size(length: int, max_size: int, unit: int) -> int:
@@ -256,7 +258,7 @@ def multiply_packed(left: Residues, right: PackedMatrix, out: Residues, thread_c
         multiply_blocks(0, block_count, 0, depth, False, _WRITE_SUM, get_scratch_address())
         return
     queue = _WorkQueue(multiply_blocks, _split_work(block_count, depth, helper_count + 1))
-    executor = _get_executor(thread_count - 1, os.getpid())
+    executor = _get_executor(os.getpid())
     futures = []
     try:
         for _ in range(helper_count):

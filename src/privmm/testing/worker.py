@@ -117,14 +117,16 @@ class ProfiledWorker(Worker):
             self._cell_claim = _claim_cell(task.command)
         super().start_computation(task, a, b)
 
-    def compute_piece(self, a: Residues, b: PackedMatrix, cancelled: threading.Event) -> Bytes:
+    def compute_piece(
+        self, a: Residues, b: PackedMatrix, thread_count: int, cancelled: threading.Event
+    ) -> Bytes:
         profile = self._profile
         if profile.macs_per_second is None and profile.behavior != "stall":
-            packed = super().compute_piece(a, b, cancelled)
+            packed = super().compute_piece(a, b, thread_count, cancelled)
         else:
             with self._processor:  # An express task shares the throttled processor with the other task.
                 started_at = time.monotonic()
-                packed = super().compute_piece(a, b, cancelled)
+                packed = super().compute_piece(a, b, thread_count, cancelled)
                 elapsed_s = time.monotonic() - started_at
                 duration_s = max(
                     elapsed_s, a[0].size * b.shape[2] / (profile.macs_per_second or float("inf"))

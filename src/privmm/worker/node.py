@@ -67,8 +67,10 @@ class Worker:
             self.send_report,
             lambda: self._state.start_tasks(),
         )
-        self._state: WorkerState = WorkerState(self, self._store.cache, self.connector.shards)
-        self._executor = ThreadPoolExecutor(2)
+        self._state: WorkerState = WorkerState(
+            self, self._store.cache, self.connector.shards, self._budgets.thread_count
+        )
+        self._executor = ThreadPoolExecutor(3)
         self._cancellations: dict[WorkerTask, threading.Event] = {}
         """Of the running tasks."""
         self.link, self._traffic_cost = LinkMeter(), TrafficCostMeter()
@@ -138,9 +140,11 @@ class Worker:
     def store_tile(self, spec: ShareSpec, tile_index: int, payload: memoryview) -> None:
         self._store.add_tile(spec, tile_index, payload)
 
-    def compute_piece(self, a: Residues, b: PackedMatrix, cancelled: threading.Event) -> Bytes:
+    def compute_piece(
+        self, a: Residues, b: PackedMatrix, thread_count: int, cancelled: threading.Event
+    ) -> Bytes:
         """Multiply two shares, off the event loop. The result is discarded once `cancelled` is set."""
-        return multiply_shares(a, b, self._budgets.thread_count)
+        return multiply_shares(a, b, thread_count)
 
     def send_piece(self, shard: str, task: commands.Task, piece: Bytes) -> None:
         self._traffic_cost.add_payload(piece.nbytes, is_sent=True)
@@ -154,7 +158,7 @@ class Worker:
 
         def compute_timed_piece() -> tuple[Bytes, float]:
             started_at = time.monotonic()
-            return self.compute_piece(a, b, cancelled), time.monotonic() - started_at
+            return self.compute_piece(a, b, task.thread_count, cancelled), time.monotonic() - started_at
 
         def finish_computation(future: asyncio.Future[tuple[Bytes, float]]) -> None:
             del self._cancellations[task]

@@ -21,12 +21,16 @@ _MIN_QUEUED_TASK_COUNT, _MIN_QUEUED_S = 4, 0.2
 """With this much work left, a PieceHeld waits for the next ones, so that one packet brings several tasks."""
 _SPEED_CHANGE_FACTOR = 2.0
 """A speed that has changed by this factor is reported at once."""
+_MIN_PAIRED_TASK_COUNT = 4
+"""With this many tasks ready, two run at once on half of the threads each. Then neither half waits for the
+other, and one computes while the other's next task starts. A shorter queue needs its first piece sooner."""
 
 
 @dataclass(eq=False)
 class WorkerTask:
     command: commands.Task
-    is_started: bool = False
+    thread_count: int = 0
+    """Set once it has started."""
     is_pinned: bool = False
     """Whether its shares are kept in memory."""
     piece: Any = None
@@ -64,13 +68,19 @@ class WorkerActions(Protocol):
 
 
 class WorkerState:
-    def __init__(self, actions: WorkerActions, cache: ShareCache, shard_names: Container[str | None]) -> None:
+    def __init__(
+        self,
+        actions: WorkerActions,
+        cache: ShareCache,
+        shard_names: Container[str | None],
+        thread_count: int = 1,
+    ) -> None:
         """`shard_names` is a live view of the shards that the worker is connected to."""
         self._actions, self._cache, self._shard_names = actions, cache, shard_names
         self.tasks: dict[int, WorkerTask] = {}
         """By cell ID."""
-        self._running: dict[bool, WorkerTask] = {}
-        """By `is_express`: an express task runs beside one other."""
+        self.thread_count = thread_count
+        self._running: list[WorkerTask] = []
         self.compute_rate = RateMeter()
         self._reported_status = WorkerStatus(0, 0)
 
@@ -120,21 +130,27 @@ class WorkerState:
             self._end_task(task)
 
     def start_tasks(self) -> None:
-        """Read the shares of the queued tasks that fit, and run the most urgent task that has its own."""
+        """Read the shares of the queued tasks that fit, and run the most urgent tasks that have their own."""
+        ready = []
         for task in self._pin_queued_tasks():
             a, b = self._cache.load_share(task.command.a), self._cache.load_share(task.command.b)
-            if a and b and task.is_express not in self._running:
-                task.is_started, self._running[task.is_express] = True, task
-                self._actions.start_computation(task, a.buffer, b.buffer)
+            if a and b:
+                ready.append((task, a.buffer, b.buffer))
+        for task, a_buffer, b_buffer in ready:
+            if thread_count := self._choose_thread_count(task, len(ready)):
+                task.thread_count = thread_count
+                self._running.append(task)
+                self._actions.start_computation(task, a_buffer, b_buffer)
 
     def finish_computation(self, task: WorkerTask, piece: Any, duration_s: float) -> None:
         command = task.command
-        del self._running[task.is_express]
+        self._running.remove(task)
         self._set_pinned(task, False)
         self.start_tasks()
         if self.tasks.get(command.cell_id) is not task:
             return
         task.piece = piece
+        duration_s *= task.thread_count / self.thread_count
         self._deliver_piece(task, is_granted=False)
         if command.cell_id in self.tasks:
             count = sum(other.piece is None for other in self.tasks.values())
@@ -168,10 +184,17 @@ class WorkerState:
 
     def _end_task(self, task: WorkerTask) -> None:
         del self.tasks[task.command.cell_id]
-        if not task.is_started:  # The kernel reads a started task's shares until it returns.
+        if not task.thread_count:  # The kernel reads a started task's shares until it returns.
             self._set_pinned(task, False)
         elif task.piece is None:
             self._actions.cancel_computation(task)
+
+    def _choose_thread_count(self, task: WorkerTask, ready_count: int) -> int:
+        """Return 0 if `task` must wait. An express task runs beside the others."""
+        used_count = sum(other.thread_count for other in self._running if other.is_express == task.is_express)
+        if used_count or task.is_express or self.thread_count % 2 or ready_count < _MIN_PAIRED_TASK_COUNT:
+            return self.thread_count - used_count
+        return self.thread_count // 2
 
     def _pin_queued_tasks(self) -> list[WorkerTask]:
         """Pin and return the most urgent queued tasks whose shares fit in memory beside the running ones."""
@@ -180,8 +203,10 @@ class WorkerState:
             specs = (spec for task in tasks for spec in (task.command.a, task.command.b))
             return {spec.sharing_id: spec.resident_bytes for spec in specs}
 
-        sizes = get_sizes(*self._running.values())
-        queued = sorted((t for t in self.tasks.values() if not t.is_started), key=lambda task: task.priority)
+        sizes = get_sizes(*self._running)
+        queued = sorted(
+            (t for t in self.tasks.values() if not t.thread_count), key=lambda task: task.priority
+        )
         total_bytes = sum(sizes.values())
         for task in queued:
             added = {key: size_bytes for key, size_bytes in get_sizes(task).items() if key not in sizes}

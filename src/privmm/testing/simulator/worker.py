@@ -68,7 +68,7 @@ class SimulatedWorker:
             self.send_report,
             lambda: self.state.start_tasks(),
         )
-        self.state: WorkerState = WorkerState(self, self.cache, cluster.shards)
+        self.state: WorkerState = WorkerState(self, self.cache, cluster.shards, profile.thread_count)
         add_collecting_roles(self.network, self)
         self.state.record_speed_probe(profile.macs_per_second)
         self._downlink, self._uplink = Resource(self._clock), Resource(self._clock)
@@ -172,6 +172,7 @@ class SimulatedWorker:
 
     def start_computation(self, task: WorkerTask, a: None, b: None) -> None:
         duration_s = count_task_macs(task.command.a, task.command.b) / self.profile.macs_per_second
+        duration_s *= self.state.thread_count / task.thread_count
         duration_s = self._clock.add_jitter(
             duration_s * (STALL_FACTOR if self.profile.behavior == "stall" else 1)
         )
