@@ -42,8 +42,9 @@ def test_product_that_passes_result_bits_is_refused_and_no_worker_is_blamed(clie
     assert client.submit(client.upload(extremes), b, result_bits=32).result(TIMEOUT_S).tolist() == extremes
 
 
-def test_workers_with_several_threads_and_default_budgets_are_exact():
-    with start_cluster(4, 1, worker_thread_count=3) as cluster:
+@pytest.mark.parametrize("thread_count", [3, 4])
+def test_workers_with_several_threads_and_default_budgets_are_exact(thread_count):
+    with start_cluster(4, 1, worker_thread_count=thread_count) as cluster:
         worker = cluster.workers[0]
         update_config(worker.config_path, dict.fromkeys(["thread_count", "memory_bytes", "disk_bytes"]))
         worker.restart()
