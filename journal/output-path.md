@@ -95,6 +95,20 @@ It leaves out about 0.2 s for each run. For 4,000 x 20,000 x 1,000 at 1.5% nonze
 docs/performance.md has the benchmark. My first pandas script used all 32 cores, and its BLAS threads spun for 100 to 109 CPU-seconds on the busy machine, where one thread takes 44 to 61.
 That would have shown a gain that does not exist. Only 10,000 rows were run, since the machine was shared.
 
+## The page cache
+
+On a virtual machine with much free memory, each new page of the cache faults in the host too. A loop wrote 1.28 GB in ten calls, three times in turn:
+
+| Method | CPU, s | Elapsed, s |
+|---|---|---|
+| Write, fsync, and read back for the hash, as the client does | 3.3, 2.9, 3.6 | 3.7, 3.3, 4.1 |
+| Hash while writing, and drop each row group from the cache | 0.8, 1.1, 1.1 | 1.2, 1.5, 1.5 |
+| Hash while writing, with `O_DIRECT` | 0.16, 0.15, 0.16 | 0.5 |
+
+So `O_DIRECT` might take 1.6e8 scores from 6.3 s to about 3.3 s there, which is 0.39 of the release. **It is the largest step left, and is not built.**
+The stored digest starts with the file's size, so hashing while writing needs a new digest and its migration. A direct write also stalls its product on a slow disk, unless it has its own thread.
+Other tile sizes gained at most 0.04 s of the 0.27 s that scaling and transposing 4e7 scores take, and tiles of both axes 0.07 s: these steps wait for memory.
+
 ## Not built
 
 | Idea | Expected gain |

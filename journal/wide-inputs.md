@@ -101,6 +101,28 @@ Client CPU-seconds on an idle machine of 32 cores, with 16 workers, in three alt
 | [Unpacking in the cache](batch-start-and-resumption.md#unpacking-a-product) | 0.07 s for each 4e7 scores. |
 | Scaling scores in tiles of 512 KiB | 0.03 s for each 4e7 scores. Not kept. |
 
+## A third attempt
+
+`client_cpu_s` on two Xeon cores that the client shared with its four workers, in three alternating runs. The rest of the machine was busy.
+
+| case | 45b55d6 | ccdf1e58 | 0b7a52d1 | ratio of medians |
+|---|---|---|---|---|
+| Input: 5,000 x 20,000 float32 | 9.2, 10.7, 15.4 | 4.6, 4.7, 6.2 | 4.5, 4.4, 5.4 | 0.42 |
+| The same in five parts | 18.7, 15.1, 15.8 | | 7.4, 6.7, 6.9 | 0.44 |
+| Output: 4e7 scores | 3.4, 3.8, 3.6 | 3.0, 2.9, 2.0 | 2.2, 3.4, 3.1 | 0.86 |
+| Output: 1.6e8 scores | 9.3, 8.5, 8.5 | | 7.6, 6.3, 6.2 | 0.74 |
+
+**The third is missed again.** The output's code did not change, so its ratio differs from 0.48 by the size and the machine: [half of its time is in the page cache](output-path.md#the-page-cache).
+The input's profile is flat: the interpreter has 30%, mostly imports and three opens of 20,000 columns; the kernel 24%, half of it zeroing pages; libc 15%; NumPy 13%; and Arrow 12%.
+
+| change | user CPU time to read and round 1e8 cells, in four alternating runs |
+|---|---|
+| Before | 2.15, 2.18, 2.20, 2.43 |
+| Rounding straight into the upload's block, with no concatenation | 2.18, 2.21, 1.99, 2.24. Within the noise, and not kept. |
+| Also: float bands are checked in Arrow's order and dtype, and transposed by their one copy to the spool. A band of one dtype gets no zeroed block. | 1.82, 1.90, 1.77, 1.75. Kept, with an identical output file. |
+
+The spool's test now expects float32 for the bands in which `fill_missing` changes no cell. It still compares every value.
+
 ## export_weights
 
 Measuring took two probe rows for each feature, so 8e8 cells for 20,000 features. A linear model after scalers now has its `coef_` read, and each scaler measured with two rows.
