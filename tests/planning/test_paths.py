@@ -2,6 +2,7 @@
 
 import pytest
 
+from privmm.planning import memory
 from privmm.planning.cost_model import FleetSummary, LinkRates, estimate_workloads, get_peer_setup_time
 from privmm.planning.paths import DIRECT_PATHS, Paths
 from privmm.planning.planner import Factor, Problem, plan_product
@@ -21,7 +22,7 @@ def test_behind_a_thin_uplink_both_peer_paths_are_chosen_and_move_under_twice_th
 
 def test_an_idle_fleet_gets_a_collected_code_with_a_large_recovery_threshold():
     choice = plan_product(BATCH, THIN_UPLINK)
-    assert choice.workload.code.recovery_threshold > 0.6 * THIN_UPLINK.usable_count
+    assert choice.workload.code.recovery_threshold > 0.66 * THIN_UPLINK.usable_count
     assert choice.estimate.peer_bytes < 6 * PRODUCT_BYTES
 
 
@@ -90,13 +91,28 @@ NIGHT_FLEET = FleetSummary(
 
 @pytest.mark.parametrize("macs_per_second", [6.4e10, 1.28e11, 2.56e11])
 @pytest.mark.parametrize("shard_rates", [NIGHT_FLEET.shard_rates, LinkRates(3e7, 4e7, 4e7)])
-def test_the_night_is_dealt_and_collected_with_a_code_that_waits_for_no_slow_worker(
+def test_the_night_is_dealt_and_collected_with_a_code_that_running_ahead_sustains(
     macs_per_second, shard_rates
 ):
     fleet = NIGHT_FLEET._replace(macs_per_second=macs_per_second, shard_rates=shard_rates)
     workload = plan_product(NIGHT, fleet).workload
     assert workload.paths == Paths(is_dealt=True, is_collected=True)
-    assert workload.code.recovery_threshold <= 135 + 135 / 3
+    assert workload.code.splits in ((33, 1, 2), (36, 1, 2)) and workload.cell_count == 48
+
+
+@pytest.mark.parametrize("shard_memory_bytes", [2816 << 20, 3 << 30, 4 << 30])
+def test_a_shard_has_the_memory_for_three_collected_cells(shard_memory_bytes):
+    layout = plan_product(NIGHT, NIGHT_FLEET._replace(shard_memory_bytes=shard_memory_bytes)).layout
+    shape = layout.a.bounds[1], layout.b.bounds[1]
+    cell_bytes = memory.get_piece_buffer_bytes(layout.code, *shape) + memory.get_product_buffer_bytes(*shape)
+    assert 3 * cell_bytes <= memory.CELL_MEMORY_FRACTION * shard_memory_bytes
+
+
+def test_only_a_batch_that_outlasts_the_swings_counts_on_running_ahead():
+    fleet = NIGHT_FLEET._replace(macs_per_second=6.4e10)
+    workload = plan_product(NIGHT, fleet).workload
+    long_batch, short_batch = estimate_workloads([workload, workload._replace(job_count=40)], fleet)
+    assert long_batch.worker_s < 0.95 * short_batch.worker_s
 
 
 @pytest.mark.parametrize("changes", [{"link_bytes_per_second": 1e7}, {"worker_cpu_s_per_byte": 3.2e-8}])

@@ -31,6 +31,10 @@ HOLDER_MARGIN = 1.1
 SLOWDOWN = 3.0
 _FAST_FRACTION, _SLOW_FRACTION = 0.4, 0.5
 _SWINGING_FRACTION = (_FAST_FRACTION + _SLOW_FRACTION) / 2
+_MEAN_SLOWDOWN = 2 * SLOWDOWN / (1 + SLOWDOWN)
+_RUN_AHEAD_WEIGHT, _MIN_RUN_AHEAD_S = 0.7, 600.0
+"""In a collected batch this long, a worker that runs ahead while it is fast counts at its mean speed, with
+this weight. See journal/night-code.md."""
 _MAX_DEGRADED_RATIO = 1.9
 """Promise 5 allows 2. The rest covers the model's error."""
 _BROKEN_PROMISE_PRICE = 8
@@ -239,7 +243,13 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     task_s = (worker_s[:, 0, -1] - worker_s[:, 0, 0]) / cell_counts
     degraded_s = _find_finish_times([(_FAST_FRACTION, worker_s), (_SLOW_FRACTION, slow_s)], fractions)
     classes = [(_SWINGING_FRACTION, worker_s), (_SWINGING_FRACTION, slow_s)]
-    swinging_s = np.maximum(healthy_s, _find_finish_times(classes, fractions))
+    swinging_s = _find_finish_times(classes, fractions)
+    mean_speed_s = _find_finish_times([(2 * _SWINGING_FRACTION, _MEAN_SLOWDOWN * worker_s)], fractions)
+    may_run_ahead = np.array([min(item.a.cell_count, item.b.cell_count) > 1 for item in workloads])
+    may_run_ahead &= [item.paths.is_collected for item in workloads]
+    may_run_ahead &= (job_counts * swinging_s > _MIN_RUN_AHEAD_S) & (arithmetic_s > link_s[:, -1])
+    swinging_s -= may_run_ahead * _RUN_AHEAD_WEIGHT * np.maximum(0.0, swinging_s - mean_speed_s)
+    swinging_s = np.maximum(healthy_s, swinging_s)
     # A recipient needs most dealers, so the slow ones set the pace of every dealing.
     dealing_s = is_dealt * SLOWDOWN * worker_s[:, 0, 0]
     swinging_s, degraded_s = np.maximum(swinging_s, dealing_s), np.maximum(degraded_s, dealing_s)

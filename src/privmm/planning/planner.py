@@ -39,8 +39,8 @@ _MAX_COLUMN_SPLITS = 6
 _LARGE_RECOVERY_FRACTIONS = (0.75, 0.72, 0.69, 0.66, 0.63, 0.6)
 """These move fewer bytes and wait for slow workers, which pays where the coordinators' links are the limit.
 The rest of the fleet is slack for a malicious tenth and for reclaimed workers."""
-_MAX_COLLECTED_RECOVERY_FRACTION = 0.6
-"""A larger R saves a collected plan few bytes, and every cell would wait for many slow workers."""
+_MAX_COLLECTED_RECOVERY_FRACTION = 0.66
+"""A larger R saves a collected plan few bytes, and needs more slow workers than running ahead can hide."""
 _IDLE_FLEET_FACTOR = 6
 """That limit does not apply if the trusted side's time is this many times the workers'. The factor is large
 because a probe of busy coordinators can overestimate their time severalfold."""
@@ -57,7 +57,7 @@ _COLLECTED_CELL_COUNTS = (144, 288, 576, 1152)
 """A liar spoils whole cells, so promise 5 may need many."""
 _MIN_OPEN_CELL_COUNT = 16
 _MIN_CELLS_PER_SHARD = 2
-"""A shard collects one cell while it decodes another."""
+"""A shard collects one cell while it decodes another. With collectors, a third has its parts in transit."""
 _MIN_RESIDENT_A_COUNT, _MIN_RESIDENT_B_COUNT = 16, 6
 """A worker's memory holds this many shares of one stripe, or of one group."""
 _MAX_CACHED_OVERSIZE_FACTOR = 2
@@ -430,7 +430,7 @@ def _iterate_candidates(
     cell_row_bytes += memory.get_product_buffer_bytes(rows, group_width) - memory.get_product_buffer_bytes(
         0, group_width
     )
-    cells_per_shard = max(_MIN_CELLS_PER_SHARD, _MIN_OPEN_CELL_COUNT / fleet.shard_count)
+    cells_per_shard = max(_MIN_CELLS_PER_SHARD + paths.is_collected, _MIN_OPEN_CELL_COUNT / fleet.shard_count)
     max_block_height = min(
         fleet.shard_memory_bytes * memory.CELL_MEMORY_FRACTION / cells_per_shard / cell_row_bytes,
         fleet.shard_memory_bytes
