@@ -50,8 +50,8 @@ class SegmentBalancer:
             remote_shards = [shard for shard in fast_shards if shard.coordinator != slow_shard.coordinator]
             if not (shard := self._choose_shard(remote_shards or fast_shards)):
                 break
-            self._rates[slow_shard.name] = 0.0
             order = self._orders.pop(slow_shard)
+            self._rates[slow_shard.name] = 0.0
             self._send_order(
                 order.share, order.share.segments.index(order.segment), shard, now, may_move=False
             )
@@ -81,17 +81,16 @@ class SegmentBalancer:
             holders, age_s = order.share.holders, now - order.sent_at
             sent_bytes = order.backlog_bytes - shard.queued_bytes
             is_current = shard in live_shards and order.segment in order.share.segments
-            if not is_current or len(holders.pending) <= len(holders.held):
+            recovery_threshold = order.share.geometry.code.recovery_threshold
+            if not (is_current and holders.pending) or len(holders.held) >= recovery_threshold:
                 del self._orders[shard]
-            elif shard.queued_bytes and sent_bytes > order.size_bytes / 2 and age_s:
+                continue
+            if shard.queued_bytes and sent_bytes > order.size_bytes / 2 and age_s:
                 self._rates[shard.name] = sent_bytes / age_s
-            elif usual_rate and order.may_move and shard.queued_bytes >= self._fleet.free_backlog_bytes:
-                usual_s = order.size_bytes / usual_rate
+            if usual_rate and order.may_move and shard.queued_bytes >= self._fleet.free_backlog_bytes:
+                usual_s = max(order.size_bytes / usual_rate, tuning.STALL_TIMEOUT_S)
                 remaining_s = shard.queued_bytes * age_s / max(1, sent_bytes)
-                if (
-                    age_s > max(usual_s, tuning.STALL_TIMEOUT_S)
-                    and remaining_s > tuning.SEGMENT_MOVE_FACTOR * usual_s
-                ):
+                if age_s > usual_s and remaining_s > tuning.SEGMENT_MOVE_FACTOR * usual_s:
                     slow_shards.append(shard)
         return slow_shards
 
