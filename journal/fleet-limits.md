@@ -43,10 +43,10 @@ That would save nine tenths of the reads, and leave 1.5% of the workers idle.
 
 ## A coordinator that stutters
 
-The check's healthy run took 47 to 63 s. The planner collected its jobs, although all workers ran on the coordinators' machine: the model divided the roles' CPU time by all 32 cores, and made collecting 25% cheaper.
+The test script's healthy run took 47 to 63 s. The planner collected its jobs, although all workers ran on the coordinators' machine: the model divided the roles' CPU time by all 32 cores, and made collecting 25% cheaper.
 On busy cores, 120 of those jobs took 59 s collected and 38 s direct. `auto` now uses no peer path on one machine, unless a probe finds a slow link.
 
-The whole check has not run since. On busy cores its two healthy runs took 36 and 47 s, and the first slowed case gave 0.88, which is within that noise. The last worst case is 0.71, against a target of 0.85.
+The whole script has not run since. On busy cores its two healthy runs took 36 and 47 s, and the first slowed case gave 0.88, which is within that noise. The last worst case is 0.71, against a target of 0.85.
 
 `scheduler/slow_links.py` stays. A cell that outlasts its peers could be moved to another shard instead, but one small job has no peers to compare with.
 

@@ -27,6 +27,8 @@ The refusal is right. The example now starts whichever cluster exists, and its t
 Scripts compared the pages with the program: every name in backticks with the source, the routes with `/openapi.json`, the metrics with `/metrics`, and each benchmark's flags with its `--help`. They also followed every link.
 Nothing that the pages named was missing. The table of commands lacked eleven, and `LocalCluster` one argument. One comment in the code had an outdated default. Signatures and limits were compared by reading.
 
+The page on formats had 2,926 words, against a target of half the release's 5,125. Most of the difference was moved and not cut: outputs now have their own page.
+
 ## The changelog
 
 It had 14,100 words, of which 6,450 were tables of upgrade steps. Most of the rest named each fixed bug, which [the list of bugs](bugs/README.md) does too.
