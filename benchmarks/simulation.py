@@ -83,6 +83,7 @@ def print_nights(options, pool):
         name: value for name, value in vars(options).items() if name in Night._fields and value is not None
     }
     night = options.preset._replace(**changes)
+    night = night.scale_down(options.scale_factor) if options.scale_factor else night
     nights = [
         night._replace(splits=splits, fleet=fleet, behavior=behavior)
         for splits in options.codes or [night.splits]
@@ -159,6 +160,9 @@ def parse_options():
     )
     add("--simulated-jobs", dest="simulated_job_count", type=int, help="the rest are extrapolated")
     add("--tile-factor", type=int, help="larger tiles are faster to simulate")
+    add("--core-speeds", type=float, nargs=6, help="of each coordinator's machine")
+    add("--report-period-s", type=float, help="log the progress and the coordinators' load this often")
+    add("--scale-down", dest="scale_factor", type=int, help="a divisor of K, such as 6 for --shared-cores")
     add("--seed", type=int)
     night.set_defaults(function=print_nights, preset=Night())
     return parser.parse_args()

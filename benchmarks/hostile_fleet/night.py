@@ -132,7 +132,7 @@ MEASURED_RUN = Night(
 MEASURED_S = 706
 """The real run of journal/share-waves.md."""
 SHARED_CORES = Night(
-    splits=(30, 1, 2),
+    splits=(36, 1, 2),
     data_path="peers",
     window=4,
     client_count=6,

@@ -101,6 +101,8 @@ class Prefetcher:
         shards from their cells, and leave the workers idle.
         """
         window, distance, set_ids = self._window, 0, set[str]()
+        if not any(job.spec.paths.is_dealt for job in window.jobs.values()):
+            return
         remaining_bytes = self._fleet.pace.cache_bytes
         jobs = (job for job in window.jobs.values() if job.pending and job not in window.stalled_jobs)
         for job in sorted(jobs, key=lambda job: job.get_priority(job.pending[-1])):
