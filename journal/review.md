@@ -74,3 +74,29 @@ Random upload bodies fail the checksum, so they do not reach the chunk decoder.
 - A fifth of the fleet can still fail large jobs by reporting no memory. The promise covers a tenth.
 - TLS handshakes, TLS key updates and idle connections to the HTTP ports are not metered.
 - The chunk list of stored masks is compared with the request limit only after the masks are written.
+
+## The changes after the third night
+
+A model that wrote none of them tried to break the commits after `ccdf1e58`. It found no wrong answer, loss, leak or hang.
+
+| Change | Attempt | Outcome |
+|---|---|---|
+| AES pads, GHASH, Winograd's tiles, compressed sampling | 15,000 random shapes and extreme residues against NumPy and OpenSSL, with all primes, dirty scratch memory and a guard page after each input. Compiled for Zen 4, Zen 2, Skylake, Emerald Rapids and plain x86-64, and all run on Emerald Rapids | Equal |
+| An author's pad in one pass | 6,900 parts, each also with an invalid residue or length | Equal, or refused |
+| Page moves | 37 cluster tests with extents of 4 KiB and poisoned buffers: 441,000 moves | Passed |
+| Paired tasks | 70 cluster tests with two threads, pairing from one ready task on, poisoned buffers and AMD's tuning. 13,000 concurrent products on the shared threads | Passed, with under 10 threads |
+| Segments that move | 39 cluster tests with faults and privacy checks, patched to move segments at once: 606 moves. 258 random histories with 2,800 moves, now `tests/scheduling/test_random_segments.py` | No tile lost, every job ended |
+| Parquet's float bands | 120 files of mixed types, with nulls, infinities and spools on disk, against `ccdf1e58` | The same bytes and errors |
+| The planner | 409 problems and fleets, against `ccdf1e58` | The same ones have a plan |
+
+Two small findings:
+
+- Planning a fixed collected path for 300 workers takes up to 0.46 CPU-seconds of the leader's loop, and took 0.31, because large codes are now priced before they are dropped. The night's 0.15 is unchanged. Not fixed.
+- A draft paused a slow shard for five times its last segment's age, so an outage of ten minutes could have paused a healthy one for 50. The pause did not land.
+
+The audit's checks of batches in one part are unchanged. Two fifths of its batches now run in parts, so a seed draws another workload than before.
+Its shares are too small for page moves. The night's plan is no longer tested for R of at most 180, but for its exact code: see [the night's code](night-code.md).
+
+The first random model of segments never finished. It served a segment's recipients in a fixed order, so repeated orders starved the last ones, which a real shard does not do.
+
+Not tried: AMD or ARM hardware, kernels before Linux 5.7, a congested link, and a controller against a real provider. The send window, the collectors' timeouts, the upload window and the controller's names were only read.
