@@ -34,7 +34,7 @@ The limit on a collected R rose from 0.6 to 0.66 of the fleet, so **the night ge
 | The task kernel on 139 and 116 rows, GMAC/s a core, three alternated runs | 159 to 164 | 149 to 165 |
 | A shard's pads, CPU-seconds a job, two runs | 6.3 | 6.7 to 6.8 |
 | Dealt bytes of A, and parts between workers, by calculation | | 8% fewer |
-| 160 simulated jobs at a sixth of the size, limited by the coordinators | 1,221 s |  s |
+| 160 simulated jobs at a sixth of the size, limited by the coordinators | 1,221 s | 1,174 s |
 
 It loses where the workers are the limit and the same half stays slow: 9% by calculation. The estimate of the degraded fleet takes no credit for running ahead.
 

@@ -59,7 +59,10 @@ if "privmm.coordinator.shard" in sys.orig_argv:
 
 @pytest.fixture
 def cluster():
-    options = {"shards_per_coordinator": 2} if IS_LARGE else {"shard_memory_bytes": SMALL_SHARD_MEMORY_BYTES}
+    """Small shards force many cells, so that some of the collectors log."""
+    options = {"shard_memory_bytes": SMALL_SHARD_MEMORY_BYTES}
+    if IS_LARGE:
+        options = {"shard_memory_bytes": 4 * SMALL_SHARD_MEMORY_BYTES, "shards_per_coordinator": 2}
     with start_cluster(WORKER_COUNT, COLLUSION_THRESHOLD, coordinators=3, **options) as cluster:
         yield cluster
 
@@ -78,8 +81,20 @@ def list_dependent_groups(secrets):
     return [(count, rank) for count, rank in compute_joint_ranks(secrets) if rank < count]
 
 
+def wait_for_peer_connections(client):
+    """On few cores, the first dealings time out during the handshakes, which pauses the peer paths."""
+
+    def is_job_dealt():
+        status = run_job(client, 0, (600, 128, 40))
+        return status.peer_bytes > status.sent_bytes
+
+    wait_until(is_job_dealt, timeout_s=600)
+
+
 def test_t_workers_see_only_independent_secrets(cluster, client, tmp_path):
     client.set_policy(data_path="peers")
+    if IS_LARGE:
+        wait_for_peer_connections(client)
     behaviors = dict(zip((worker.name for worker in cluster.workers), MISBEHAVIORS, strict=False))
     for worker in (logging_workers := cluster.workers[:LOGGING_COUNT]):
         behavior = behaviors.get(worker.name, "honest")
