@@ -148,6 +148,15 @@ def test_a_cell_waits_until_collectors_have_memory_for_it(monkeypatch):
     assert len(list_collectors(harness)) == 3 and all(list_collectors(harness))
 
 
+def test_a_quarter_of_a_collectors_memory_is_left_for_spares(monkeypatch):
+    monkeypatch.setattr("privmm.scheduling.peer_roles._get_collection_bytes", lambda *_: 100)
+    monkeypatch.setattr("privmm.scheduling.peer_roles.get_role_memory_bytes", lambda _: 400)
+    harness = Harness(12, has_peer_port=True)
+    harness.add_job("j", 40, paths=COLLECTED)
+    keys = [key for cell_keys in list_collectors(harness) for key in cell_keys[:4]]
+    assert max(map(keys.count, keys)) == 3
+
+
 @pytest.mark.parametrize(("reporter_count", "is_stopped"), [(2, False), (5, True)])
 def test_only_reports_from_over_a_tenth_of_the_fleet_stop_a_dealer(reporter_count, is_stopped):
     harness = Harness(has_peer_port=True)

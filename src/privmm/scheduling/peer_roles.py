@@ -21,6 +21,8 @@ from privmm.scheduling.state import Cell, Job, Share
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
 _PROMPT_FRACTION = 1 - 2 * tuning.MALICIOUS_FRACTION
+_RESERVED_FRACTION = 0.75
+"""Of a collector's memory. The rest is for the cells whose spare it is, which have no reservation."""
 
 
 class Dealing(NamedTuple):
@@ -150,9 +152,13 @@ class PeerRoles:
         self._generator.shuffle(workers)
         workers.sort(key=self._rank_collector)
         size_bytes, prime_count, chosen = _get_collection_bytes(a, b), a.spec.prime_count, list[FleetWorker]()
+        usual_bytes = get_role_memory_bytes(self._fleet.pace.memory_bytes)
         for worker in workers * math.ceil(prime_count / max(1, len(workers))):
             needed_bytes = self._reserved_bytes[worker] + (chosen.count(worker) + 1) * size_bytes
-            if needed_bytes <= get_role_memory_bytes(worker.status.memory_bytes):
+            max_bytes: float = get_role_memory_bytes(worker.status.memory_bytes)
+            if self._reserved_bytes[worker]:  # A liar that claims more memory gets no more cells.
+                max_bytes = _RESERVED_FRACTION * min(max_bytes, usual_bytes)
+            if needed_bytes <= max_bytes:
                 chosen.append(worker)
             if len(chosen) == 2 * prime_count:
                 break
