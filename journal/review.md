@@ -81,7 +81,7 @@ A model that wrote none of them tried to break the commits after `ccdf1e58`. It 
 
 | Change | Attempt | Outcome |
 |---|---|---|
-| AES pads, GHASH, Winograd's tiles, compressed sampling | 15,000 random shapes and extreme residues against NumPy and OpenSSL, with all primes, dirty scratch memory and a guard page after each input. Compiled for Zen 4, Zen 2, Skylake, Emerald Rapids and plain x86-64, and all run on Emerald Rapids | Equal |
+| AES pads, GHASH, Winograd's tiles, compressed sampling | 14,500 random shapes and extreme residues against NumPy and OpenSSL, with all primes, dirty scratch memory and a guard page after each input. Compiled for Zen 4, Zen 2, Skylake, Emerald Rapids and plain x86-64, and all run on Emerald Rapids | Equal |
 | An author's pad in one pass | 6,900 parts, each also with an invalid residue or length | Equal, or refused |
 | Page moves | 37 cluster tests with extents of 4 KiB and poisoned buffers: 441,000 moves | Passed |
 | Paired tasks | 70 cluster tests with two threads, pairing from one ready task on, poisoned buffers and AMD's tuning. 13,000 concurrent products on the shared threads | Passed, with under 10 threads |
