@@ -77,7 +77,7 @@ Random upload bodies fail the checksum, so they do not reach the chunk decoder.
 
 ## The changes after the third night
 
-A model that wrote none of them tried to break the commits after `ccdf1e58`. It found no wrong answer, loss, leak or hang.
+A model that wrote none of them tried to break the commits after `ccdf1e58`. It found no wrong answer, loss, leak or hang in what landed.
 
 | Change | Attempt | Outcome |
 |---|---|---|
@@ -89,13 +89,15 @@ A model that wrote none of them tried to break the commits after `ccdf1e58`. It 
 | Parquet's float bands | 120 files of mixed types, with nulls, infinities and spools on disk, against `ccdf1e58` | The same bytes and errors |
 | The planner | 409 problems and fleets, against `ccdf1e58` | The same ones have a plan |
 
-Two small findings:
+Three findings:
 
+- A draft ranked collectors by whether their own reported memory was nearly full. With large collections, a tenth that claimed 64 GiB got 40 of 40 roles, and 2 without the draft. The rule that landed caps every worker at the fleet's usual memory. `tests/scheduling/test_peer_roles.py` has the case.
 - Planning a fixed collected path for 300 workers takes up to 0.46 CPU-seconds of the leader's loop, and took 0.31, because large codes are now priced before they are dropped. The night's 0.15 is unchanged. Not fixed.
 - A draft paused a slow shard for five times its last segment's age, so an outage of ten minutes could have paused a healthy one for 50. The pause did not land.
 
 The audit's checks of batches in one part are unchanged. Two fifths of its batches now run in parts, so a seed draws another workload than before.
-Its shares are too small for page moves. The night's plan is no longer tested for R of at most 180, but for its exact code: see [the night's code](night-code.md).
+Its shares are too small for page moves. The large rank test got smaller shards and a warm-up, and no assertion of it changed.
+The night's plan is no longer tested for R of at most 180, but for its exact code: see [the night's code](night-code.md).
 
 The first random model of segments never finished. It served a segment's recipients in a fixed order, so repeated orders starved the last ones, which a real shard does not do.
 

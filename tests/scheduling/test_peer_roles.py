@@ -148,6 +148,18 @@ def test_a_cell_waits_until_collectors_have_memory_for_it(monkeypatch):
     assert len(list_collectors(harness)) == 3 and all(list_collectors(harness))
 
 
+@pytest.mark.parametrize("cell_count", [10, 60])
+def test_a_tenth_that_overstates_its_memory_gets_at_most_one_collection_each(monkeypatch, cell_count):
+    """A collection takes 80% of an honest worker's 128 MiB for roles."""
+    monkeypatch.setattr("privmm.scheduling.peer_roles._get_collection_bytes", lambda *_: 102 << 20)
+    harness, liar_keys = Harness(90, 4, has_peer_port=True), [f"liar{index}" for index in range(10)]
+    for key in liar_keys:
+        harness.add_worker(key, memory_bytes=64 << 30)
+    harness.add_job("j", cell_count, paths=COLLECTED)
+    keys = [key for cell_keys in list_collectors(harness) for key in cell_keys[:4]]
+    assert len(keys) == min(4 * cell_count, 100) and max(map(keys.count, liar_keys)) <= 1
+
+
 def test_a_quarter_of_a_collectors_memory_is_left_for_spares(monkeypatch):
     monkeypatch.setattr("privmm.scheduling.peer_roles._get_collection_bytes", lambda *_: 100)
     monkeypatch.setattr("privmm.scheduling.peer_roles.get_role_memory_bytes", lambda _: 400)
