@@ -21,6 +21,8 @@ from privmm.protocol.identity import Role
 DISK_SIZE = "size=50%"
 _PORT = 7000
 _COORDINATOR_COUNT = 3
+_WORKER_THREAD_COUNT = 2
+"""As in the night. An even count lets a worker run two tasks at once."""
 _PR_SET_THP_DISABLE = 41
 _MIN_IDLE_CLASS_WORKER_COUNT = 100
 
@@ -136,7 +138,9 @@ class AuditCluster:
         """Replace the file atomically, because a node or a batch's consumer may be starting."""
         staging_directory = self.directory / "staging"
         staging_directory.mkdir(exist_ok=True)
-        defaults = {"peer_port": 0} if role == "worker" and self.fleet.data_path != "direct" else {}
+        defaults = {"thread_count": _WORKER_THREAD_COUNT} if role == "worker" else {}
+        if role == "worker" and self.fleet.data_path != "direct":
+            defaults["peer_port"] = 0
         self.deployment.write_config(role, name, staging_directory, **defaults)
         temporary_path = path.with_suffix(".tmp")
         shutil.move(staging_directory / path.name, temporary_path)
