@@ -25,6 +25,9 @@ from privmm.protocol.identity import create_client_context
 
 _JOB_COUNT = 6
 _REVOCATION_LIMIT_S = 1.0
+_DRAIN_S_PER_WORKER = 0.03
+"""Workers that share cores still rebuild and log dealt tiles after their shards have died. The store goes
+back only after this wait, so that the checker does not attribute those tiles to the restored store."""
 
 
 class RollbackFault(CompoundFault):
@@ -183,6 +186,7 @@ class RollbackFault(CompoundFault):
     def _replace_disks(self, nodes: Sequence[CoordinatorNode], *, is_empty: bool) -> None:
         for node in nodes:
             node.kill()
+        time.sleep(_DRAIN_S_PER_WORKER * len(self._cluster.workers))
         self._load.history.record_fact("rollback", saved_at=self._saved_at)
         for node in nodes:
             if not is_empty:
