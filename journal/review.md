@@ -99,6 +99,9 @@ The audit's checks of batches in one part are unchanged. Two fifths of its batch
 Its shares are too small for page moves. The large rank test got smaller shards and a warm-up, and no assertion of it changed.
 The night's plan is no longer tested for R of at most 180, but for its exact code: see [the night's code](night-code.md).
 
+The audit now waits 0.03 s a worker between killing the coordinators and restoring their disks. Its check is unchanged: a tile of an earlier sharing that arrives 2 s after the restore still fails.
+But with 300 workers each such outage is 9 s longer, so only small fleets still test a quick restore under a running coordinator.
+
 The first random model of segments never finished. It served a segment's recipients in a fixed order, so repeated orders starved the last ones, which a real shard does not do.
 
 Not tried: AMD or ARM hardware, kernels before Linux 5.7, a congested link, and a controller against a real provider. The send window, the collectors' timeouts, the upload window and the controller's names were only read.
