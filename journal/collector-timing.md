@@ -49,7 +49,7 @@ The processors limited these runs, so they show exact products and no honest exc
 |---|---|---|---|---|---|---|
 | 92, 89 s | 88 | 104 | 111 | 112 | 118 | **231** |
 
-The cause of 2.6x with `silent_peer` is not traced. Seven clusters of 50 workers at once overloaded another 32-core machine, before and after this change, and gave no usable time.
+The cause of 2.6x with `silent_peer` is not traced; [later runs](congested-uplink.md#promise-5) gave 1.3x. Seven clusters of 50 workers at once overloaded another 32-core machine, before and after this change, and gave no usable time.
 
 ## Wrong guesses
 
@@ -62,6 +62,6 @@ The cause of 2.6x with `silent_peer` is not traced. Seven clusters of 50 workers
 
 - With one prime, a cell has no second collector to compare with, so late hash reports are not charged. They are bounded by the push timeout.
 - An author that withholds its part from one honest collector adds to that collector's delay. That changes only the order of collectors.
-- The scheduler reserves no memory on spares, and draws them from the workers that the next cells will use. With room for three collections a worker, up to 15% of simulated cells had one refused.
+- The scheduler reserves no memory on spares, and draws them from the workers that the next cells will use. With room for three collections a worker, up to 15% of simulated cells had one refused. [A quarter is now left free](congested-uplink.md).
 
 `test_the_slow_collectors_of_many_cells_are_no_sign_of_congestion` tested the deleted floor, and now tests the same attack on the median. Other tests of timeouts follow the new names, with their limits.

@@ -49,3 +49,7 @@ With P = 2 a cell reserved 730 MB, so a shard held two, or one beside an unread 
 - **The credit for all paths** made a dealt plan with K = 45 and direct pieces win at plausible rates, which nothing had tested. Only collected plans get it.
 - **The pads' new, lower price** made P = 2 win where the links seemed slow, although the model prices neither the window nor a collector's latency. The old price stays.
 - **Dealers could derive the masks' inputs from seeds,** which would save over half of the dealt bytes by calculation. The masks would then depend on the first dealer set, and secrecy on AES alone.
+
+## Changed test
+
+`test_the_night_is_dealt_and_collected_with_a_code_that_waits_for_no_slow_worker` required R <= 180. It is now `..._that_running_ahead_sustains`, and requires K = 33 or 36 with 48 stripes.

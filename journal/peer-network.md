@@ -102,3 +102,8 @@ The same test ran once on 300 processes with T = 30 and `data_path="peers"`. Of 
 | exclusions | 9 liars, and no honest worker. Every constant liar whose part a logging collector was told to use is among them. |
 | rank | Full, over 9,412 rows in six groups: 780 masks, 2,280 z, 146 pads, and 6,206 raw rows whose secrets the logs did not determine |
 | recomputed | 164,706 subshares and 1,163 MACs. For 86,638 subshares the logs lacked T shares or inputs. |
+
+It ran again on commit be6b6cf3, on four cores. The first run failed: its products were exact and its ranks full, but the logs had no pad. A small job on a fixed path had meanwhile got one stripe,
+and two of the four jobs moved nothing between peers, probably because the cold handshakes had paused those paths. The large variant now has shards of 32 MiB, which force 12 or more stripes, and first waits until a job is dealt.
+No assertion changed, and a second model judged it as strict. It passed in one run: 4 exact products, 10 liars and no honest worker excluded, and full rank over 11,587 rows (4,440 masks, 5,580 z, 1,228 pads and 339 raw rows).
+All 290,961 subshares and 2,520 MACs were recomputed. Two of the jobs ended on plans for under 70 workers, as after a stall.

@@ -1,6 +1,7 @@
 """The rank of all that dealers, recipients and collectors receive, under liars, retries and a failover.
 
-PRIVMM_AUDIT_WORKER_COUNT=300 runs the first test with T = 30. That takes 32 cores and about 40 GiB.
+PRIVMM_AUDIT_WORKER_COUNT=300 runs the first test with T = 30. That takes about 40 GiB, and six minutes on
+four cores.
 """
 
 import itertools
