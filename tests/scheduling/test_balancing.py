@@ -80,21 +80,42 @@ def test_machine_that_decodes_gets_no_segment_while_others_are_less_loaded():
     assert {shard for shard, _ in harness.list_commands(SendSegment)} == {"c1/0", "c2/0"}
 
 
-@pytest.mark.parametrize(("is_read", "expected_names"), [(True, set(SHARDS)), (False, {"c1/0", "c2/0"})])
-def test_machine_whose_consumer_leaves_blocks_unread_gets_no_block_or_segment(is_read, expected_names):
+def decode_open_cells(harness, is_read):
+    """Decode every open cell, and return the shards on which the next cells open."""
+    harness.commands.clear()
+    for cell in list(harness.scheduler.window.cells.values()):
+        harness.send_event(events.CellClosed(cell.task.cell_id))
+        if is_read:
+            harness.send_event(events.ReleaseBlock(cell.block.id))
+    harness.advance()
+    return {shard for shard, _ in harness.list_commands(OpenCell)}
+
+
+def start_local_consumer(is_read):
     harness = create_harness(3_700_000, ["b-0", *(f"a-{index}" for index in range(99))])
     add_job(harness, "first", 99, consumer="part", local_coordinators=frozenset(["c0"]))
-    window = harness.scheduler.window
-    for _ in range(2):
-        harness.commands.clear()
-        for cell in list(window.cells.values()):
-            harness.send_event(events.CellClosed(cell.task.cell_id))
-            if is_read:
-                harness.send_event(events.ReleaseBlock(cell.block.id))
-        harness.advance()
-    assert {shard for shard, _ in harness.list_commands(OpenCell)} == expected_names
+    decode_open_cells(harness, is_read)
+    return harness
+
+
+def test_machine_whose_consumer_leaves_blocks_unread_still_decodes_for_it():
+    harness = start_local_consumer(is_read=False)
+    assert "c0/0" in decode_open_cells(harness, is_read=False)
+    assert harness.scheduler.window.saturated_coordinators == {"c0"}
+
+
+@pytest.mark.parametrize(("is_read", "expected_names"), [(True, set(SHARDS)), (False, {"c1/0", "c2/0"})])
+def test_machine_whose_consumer_leaves_blocks_unread_gets_no_segment_or_other_block(is_read, expected_names):
+    harness = start_local_consumer(is_read)
+    decode_open_cells(harness, is_read)
     add_job(harness, "second", 3, a="other")
     assert {shard for shard, _ in harness.list_commands(SendSegment)} == expected_names
+
+    harness = start_local_consumer(is_read)
+    add_job(harness, "second", 99, consumer="other part", local_coordinators=frozenset(["c1"]))
+    decode_open_cells(harness, is_read)
+    blocks = harness.scheduler.window.jobs["second"].blocks.values()
+    assert {block.shard.name for block in blocks} == expected_names
 
 
 @pytest.mark.parametrize(("cache_share_count", "expected_counts"), [(100, [0, 5, 10, 15]), (35, [0] * 4)])

@@ -43,7 +43,7 @@ class Window:
         self.early_cells: dict[int, Cell] = {}
         """By cell ID, oldest first."""
         self.saturated_coordinators: set[str] = set()
-        """Their cores are left to their consumers, which no other machine can relieve of reading."""
+        """They work only for their own consumers, which no other machine can relieve of reading."""
         self.may_open = False
         self._has_moved = False
         """Whether cells have opened since early cells were last added."""
@@ -277,7 +277,8 @@ class Window:
         names = {shard.coordinator for shard in self._fleet.live_shards}
         names = names - {job.avoided_coordinator} or names
         if job.spec.local_coordinators:
-            names = names - self.saturated_coordinators or names
+            # A consumer reads remote blocks more slowly, so without its own machine it would stay behind.
+            names = names - (self.saturated_coordinators - job.spec.local_coordinators) or names
         shards = (shard for shard in shards if shard.coordinator in names)
         return min(shards, key=get_load, default=None)
 
