@@ -127,13 +127,9 @@ def run_all(
     """Start a cluster, inject faults under load, and check the record. This is the default command."""
     enter_namespaces()
     directory = create_output_directory(output)
-    run_audit(
-        directory,
-        fleet,
-        options,
-        create_schedule(kinds or list(FAULTS), faults, (min_duration_s, max_duration_s), options.seed),
-        time.monotonic() + time_limit_s,
-    )
+    schedule = create_schedule(kinds or list(FAULTS), faults, (min_duration_s, max_duration_s), options.seed)
+    signal.signal(signal.SIGUSR1, lambda *_: schedule.clear())  # The current fault is then the last.
+    run_audit(directory, fleet, options, schedule, time.monotonic() + time_limit_s)
     print_verdict(read_events([directory / HISTORY_FILE_NAME]), directory / SHARE_DIRECTORY_NAME)
 
 

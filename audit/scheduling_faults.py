@@ -15,6 +15,7 @@ from audit.peer_faults import PeerFault
 from audit.rollback_faults import RollbackFault
 from audit.session import LONG_DEADLINE_S
 from audit.waiting_consumers import run_waiting_consumers
+from privmm import ClusterUnavailableError
 from privmm.chunks.streams import CONSUMER_LEASE_S
 from privmm.deploy.local.nodes import CoordinatorNode
 from privmm.protocol.identity import create_client_context
@@ -106,7 +107,12 @@ class SchedulingFault(RollbackFault, PeerFault):
             raise RuntimeError(f"{node.name} refused a request for its report")
         report = json.loads(content)
         is_stale = self.details["is_cut_off"] or not report["coordinator"]["is_leader"]
-        return sorted(report["telemetry"].get("workers", ())) if is_stale else []
+        names = set(report["telemetry"].get("workers", ())) if is_stale else set()
+        if names and names <= {liar.name for liar in self._workers.liars}:
+            # The other coordinators refuse an excluded liar, so nothing tells it the new epoch.
+            with contextlib.suppress(ClusterUnavailableError):
+                names -= {info.name for info in self._monitor.client.list_workers() if info.excluded_at}
+        return sorted(names)
 
     def _interrupt_consumer(self, number: signal.Signals) -> None:
         if self._random.random() < 0.3 and self._max_duration_s > CONSUMER_LEASE_S:
