@@ -38,34 +38,26 @@ def wait_for_output(process):
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the CPU names are x86-64 models")
 def test_every_kernel_on_other_cpus():
     """Run this directory's other tests on each instruction set that the host can execute."""
+    pad_tests, mac_tests = TEST_DIRECTORY / "test_pad_streams.py", TEST_DIRECTORY / "test_ghash.py"
+    all_tests = [TEST_DIRECTORY, "--ignore", __file__]
     targets = [
-        ("x86-64", ""),
-        ("haswell", "+avx2,+fma,+aes,+pclmul"),
-        ("skylake-avx512", "+avx512f,+avx512bw,+aes,+pclmul"),
+        ("x86-64", "", [*all_tests, "--ignore", pad_tests]),  # Without AES, there is no such kernel.
+        ("haswell", "+avx2,+fma,+aes,+pclmul", all_tests),
+        ("haswell", "+avx2,+fma,+aes,+pclmul,+vaes,+vpclmulqdq", [pad_tests, mac_tests]),
+        ("skylake-avx512", "+avx512f,+avx512bw,+aes,+pclmul", all_tests),
     ]
     processes = [
         start_python(
-            *("-m", "pytest", "-q", "-p", "no:cacheprovider", TEST_DIRECTORY, "--ignore", __file__),
+            *("-m", "pytest", "-q", "-p", "no:cacheprovider", *arguments),
             NUMBA_CPU_NAME=name,
             NUMBA_CPU_FEATURES=features,
             OPENBLAS_NUM_THREADS="1",
         )
-        for name, features in targets
+        for name, features, arguments in targets
         if set(filter(None, features.split(","))) <= CPU_FEATURES
     ]
     for process in processes:
         assert " passed" in wait_for_output(process)
-
-
-@pytest.mark.skipif(not {"+vaes", "+vpclmulqdq"} <= CPU_FEATURES, reason="the host lacks VAES or VPCLMULQDQ")
-def test_pads_and_macs_in_256_bit_registers():
-    paths = TEST_DIRECTORY / "test_pad_streams.py", TEST_DIRECTORY / "test_ghash.py"
-    process = start_python(
-        *("-m", "pytest", "-q", "-p", "no:cacheprovider", *paths),
-        NUMBA_CPU_NAME="haswell",
-        NUMBA_CPU_FEATURES="+avx2,+fma,+aes,+pclmul,+vaes,+vpclmulqdq",
-    )
-    assert " passed" in wait_for_output(process)
 
 
 def test_no_kernel_emits_an_x86_intrinsic_for_arm64(tmp_path):
