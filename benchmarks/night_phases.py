@@ -13,8 +13,6 @@ import numpy as np
 
 from benchmarks.common.json_lines import read_lines
 
-MODEL_FRACTION = 0.99
-"""A worker has the models once it has this fraction of the median worker's bytes of them."""
 LAST_COUNT = 4
 
 
@@ -45,13 +43,12 @@ def split_cpu(machines, start, stop):
     return totals
 
 
-def find_model_times(workers):
-    """Return when each worker that ever had the models' shares had them."""
+def find_model_times(workers, size_bytes):
+    """Return when each worker had received `size_bytes` of shares of B, if it ever had."""
     totals = {
         name: np.cumsum([line["counts"].get("b_bytes", 0) for line in lines])
         for name, lines in workers.items()
     }
-    size_bytes = MODEL_FRACTION * np.median([values[-1] for values in totals.values()])
     return {
         name: workers[name][np.searchsorted(values, size_bytes)]["time"]
         for name, values in totals.items()
@@ -82,6 +79,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directories", type=Path, nargs="+")
     parser.add_argument("--liars", type=int, default=30, help="workers of a lower index are left out")
+    parser.add_argument("--model-bytes", type=float, default=9.6e9, help="of a worker's shares of all models")
     arguments = parser.parse_args()
     parts, workers, machines = {}, {}, {}
     for directory in arguments.directories:
@@ -100,7 +98,7 @@ def main():
 
     phases = {
         "parts submit their first job": get_part_times(min, "submitted_s"),
-        "workers hold every model": find_model_times(workers),
+        "workers hold every model": find_model_times(workers, arguments.model_bytes),
         "workers end their last task": {
             name: max(line["time"] for line in lines if line["task_ms"]) for name, lines in workers.items()
         },
