@@ -20,7 +20,7 @@ Of the testers' scripts, only the `--control` runs of `group_attribute_labels_ig
 
 A later rerun found that the rule "`--json` always prints one document" had broken the operator's scripts, which took any output of `cluster status --json` for a status, as a monitor might.
 The document of an outage now has `can_run_jobs` and `coordinators` too. Only `down_during_start` stays superseded: it expects an empty output from a stopped cluster.
-`test_down_stops_a_cluster_that_is_starting` covers its bug.
+`test_down_stops_a_cluster_that_is_starting` covers its bug. A second model read the script, and agrees.
 
 ## Deleted
 

@@ -95,7 +95,7 @@ Machines mostly waited, so the next gains are in how they coordinate.
    [Seeded inputs](shard-kernels.md) would cut those bytes sixfold, but break a fixed rule of dealing.
 2. **Blocks of a part that is behind still go to other machines**, where it reads them slowly and in order. After the fix, three machines had few cells and up to 1.5 idle cores for three minutes, and the status said `client`.
 3. **The network takes more of the trusted cores than all computing:** 38% against 31%. On these machines it is a tunnel, so only fewer bytes help.
-4. **The workers got about 230 GB of the models again** in minutes 27 to 36. I did not trace it. The parts were then a cohort apart, so their disks may have held more cohorts than planned.
+4. **The workers got about 260 GB of the models again** in minutes 21 to 36, beside the replacements' 96. I did not trace it. The parts were then a cohort apart, so their disks may have held more cohorts than planned.
 
 [Other limits](limits-measured.md), such as 2,000 workers, churn and sick coordinators, were measured on one machine.
 
