@@ -20,7 +20,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [The night on the peer paths](third-night.md), and its tuning: [scheduling](night-scheduling.md), [idle time](idle-time.md), [dealing](dealing-at-full-size.md), [results](result-path.md), [the shard's kernels](shard-kernels.md), [the transport](local-products.md), [workers](worker-resources.md), [their time and memory](worker-time.md) and [the start and resumption of parts](batch-start-and-resumption.md)
 - [Where the night's time goes](where-the-time-goes.md), and [the night's code](night-code.md)
 - [Timing collectors](collector-timing.md), and [the peer paths on a congested uplink](congested-uplink.md)
-- [What large, churning and uneven fleets still cost](fleet-limits.md)
+- [What large, churning and uneven fleets still cost](fleet-limits.md), and [the final code at its limits](limits-measured.md)
 - [The planner: the fastest plan that also holds on a degraded fleet](planner.md)
 - [Stalls and growth under the fleet scheduler](stalls.md)
 - [Batches: parts, their shared inputs, and the dry run](batches.md)
