@@ -36,6 +36,7 @@ The churn scripts ran only their hardest case after the calm one. Not measured: 
 
 The healthy batch is 240 jobs of 1,000 x 64 x 256 on 100 workers, with T = 30 and three shards as the limit. The planner now chooses splits (1, 1, 1) with R = 61, where `62dbd48a` chose (8, 1, 1) with R = 75.
 So the shards receive 94 MB a job instead of 14.4, and the batch takes about 2.4x as long. I did not bisect it, and the source was already frozen.
+Three more alternated runs show that `ccdf1e58` has it too: 10.0 to 11.1 s, against 9.8 to 10.7 on `11a75023`.
 
 The ratios of the slowed cases are relative to this slower batch. They are no gain over [the earlier ones](slow-coordinators.md#work-in-proportion-to-completed-work): a slowed follower with a killed leader now takes 19 to 24 s, and took 14.4 s.
 

@@ -109,3 +109,5 @@ Three alternated runs on a separate machine, before the changes (ccdf1e58) and a
 | With a tenth of the workers killed | 59, 58, 53 | 53, 58, 60 |
 | Bytes in + out, for each product byte | 1.08 to 1.22 + 0.53 | 1.08 to 1.15 + 0.46 to 0.51 |
 | Trusted CPU-seconds | 147, 105, 108 | 94, 93, 81 |
+
+A second series compared the final source (11a75023): 58, 60 and 55 s before, and 57, 52 and 50 after, with 1.08 to 1.18 + 0.47 to 0.50 bytes and 90, 79 and 77 CPU-seconds.
