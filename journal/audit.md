@@ -1,5 +1,73 @@
 # The audits
 
+## The record of 500 faults
+
+A model that wrote none of the product, except the planner's fix below, ran the audits in parallel on one machine of 32 cores, with seeds chosen beforehand.
+A fault is a scheduled one. A product is a stored job's or a batch's output. Requests include the observer's listings of workers. All runs had `--scale 0.5` unless stated.
+
+**The last record, on `129929af`, has 634 faults, 159 of them on 300 workers with `peers`, and one violation, so the goal of none is missed.** No run lost data or delivered a wrong product. It has 201,601 requests, 41,080 products,
+1,900 batches, 772 of them in parts, and 2,534 background faults of workers. Its `src/` is that of `11a75023`.
+
+| seed | workers, data path, users | faults | kinds | requests | products | violations |
+|---|---|---|---|---|---|---|
+| 401 | 300, `peers`, 1 | 42 | 33 | 8,587 | 1,466 | none |
+| 402 | 300, `peers`, 1 | 62 | 25 | 9,341 | 1,734 | `excluded`: 4 |
+| 403 | 300, `peers`, 1 | 55 | 25 | 8,298 | 1,445 | none |
+| 404 | 12, `peers`, 2 | 65 | 41 | 29,392 | 5,837 | none |
+| 405 | 10, `peers`, 1 | 77 | 41 | 26,077 | 5,435 | none |
+| 406 | 12, `auto`, 2 | 87 | 41 | 41,759 | 8,706 | none |
+| 407 | 10, `peers`, 1 | 76 | 41 | 21,203 | 4,515 | none |
+| 408 | 10, `peers`, 1 | 76 | 41 | 22,252 | 4,461 | none |
+| 409 | 10, `auto`, 1 | 94 | 41 | 34,692 | 7,481 | none |
+
+The first record was on `591ff407`, whose `src/` differs in one rule of block placement. That change came during the record, so I killed it at 496 faults and began the second.
+Only its fleet run ended by itself. The others lack the final downloads and the final count of copies, and their checks name the jobs in flight at the kill, none older than 43 s.
+
+| seed | workers, data path, users | faults | kinds | requests | products | violations |
+|---|---|---|---|---|---|---|
+| 301 | 300, `peers`, 1 | 53 | 40 | 13,358 | 2,082 | none |
+| 302 | 300, `peers`, 1 | 83 | 33 | 13,582 | 2,603 | `fenced`: 3 |
+| 303 | 12, `peers`, 2 | 96 | 41 | 37,731 | 7,442 | none |
+| 304 | 10, `peers`, 1 | 106 | 41 | 28,427 | 6,034 | none |
+| 305 | 12, `auto`, 2 | 106 | 41 | 52,071 | 10,550 | none |
+| 306 | `audit fleet` | 23 | each disturbance | 13,373 | 2,762 | none |
+| 307 | 10, `peers`, 1, at `--scale 2` | 29 | 29 | 6,112 | 1,058 | none |
+
+Before both came nine rehearsals on earlier commits, seeds 201 to 209, with 162 faults. I killed five to change the load or the code. Of the other four, the one on 300 workers violated `holders`: 2.
+
+1. **The planner gave a small job on a fixed peer path up to 201 stripes.** On 300 local workers, 601 x 512 x 97 took 49 s collected, and 0.7 s directly. With `peers` it had 9 stripes, each a dealing of 10 CPU-seconds.
+   I first blamed only the setup time, a constant that made bytes outweigh time. Without it the plan had 601 stripes: the price of a broken promise 5 fell as the healthy time rose.
+   Bounding the spoiled results still left 9. Dropping the plans that are slower on both fleets changed a night's code, which a test caught.
+   Now a batch of under 64 MiB on a fixed path pays for neither setup nor sabotage, and that job has one stripe. `auto` is unchanged. I did not time the job again by itself.
+2. **The audit took late tiles for a reused sharing.** Starved workers logged tiles until 2.86 s after all coordinators had been killed, and the check allows 2 s. The restored store had no quorum until 3.55 s,
+   and started its first job at 8.26 s. The check is unchanged, and the fault now waits 0.03 s for each worker before the store goes back. A second model found it as strict.
+   But that is a change of timing after a failure: on 300 workers the outage is 9 s longer, so only small fleets test a quick restore under a running coordinator.
+3. **The audit expected excluded liars to learn a new epoch.** A scheduler that was paused and cut off still listed two workers. Both were liars, excluded during its pause, which the other coordinators refused.
+   It had dropped all others, and it dropped these once it reached the store. The check now ignores a liar while it is excluded. A second model accepted that.
+4. **One of 381 exclusions took 1.50 s, where the limit is 1 s. This is open.** It came 4 s after the load's start, before the first fault, while 300 workers made their handshakes on 7 cores.
+   The shard that caught the liar refused it within 0.03 s. But the leader answered no report from 0.4 s before until 1.5 s after, and logged the exclusion only then.
+   I did not find whether its main process was busy, as with the first plans, or was waiting for a core or the store. The next slowest took 0.32 s. Nothing was changed or run again.
+
+### The load on 300 workers
+
+With `peers`, the workers' handshakes take 300 CPU-seconds, and a restarted worker repeats its own. Before the fix of 1, the default load delivered no product in two minutes on 8 cores.
+After it, one user and the batches still finished no fault in five minutes on 6, because the background faults restarted dozens of workers every 15 s.
+So these runs have one user, `--worker-fault-interval-s 60` and `--timeout-s 400`, in place of 4, 1.25 and 180. I chose that during the rehearsals, before any call had timed out.
+
+| | cores | GiB | seconds a fault |
+|---|---|---|---|
+| 10 or 12 workers | 2 | 3 to 5 | 20 to 25, and 42 with four users at `--scale 1` |
+| 300 workers | 9 | 20 to 32 | 11 to 65, and 94 to 153 for a rollback, a recovery or `replace_workers` |
+| `audit fleet` | 2 | 3 | 36 |
+
+With huge pages a worker took 176 MB, so the audit disables them. Large fleets run under `SCHED_IDLE`: the slowest exclusion took 0.71 s in a rehearsal without it, and 0.31 and 0.06 s in two with it.
+
+### What the last record does not cover
+
+- On 300 workers it omits the eight slowest kinds: the three rollbacks, `abandon_etcd_log`, `replace_workers`, `wipe_during_upload`, `restore_client_disk` and `block_consumers`. Seed 301 had all but the last. Seeds 402 and 403 omit eight more. The small runs have all.
+- The fleet controller, and `--scale 2`, ran only in the first record.
+- The clients have their own host, so no run reaches the rules for a consumer on a coordinator's machine, which include the one that changed. The shares are too small for long segments.
+
 ## The fleet controller, and the faster result path
 
 A model that wrote none of the product read the changes since `8a5e82ff`, added `python -m audit fleet`, and ran both audits with `peers`.

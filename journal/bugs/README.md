@@ -26,7 +26,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [subsecond_job_misses_2x](subsecond_job_misses_2x.md) | Open, in the simulator. An attempt failed. |
 | [lead_main_process_growth](lead_main_process_growth.md) | It slows to about 0.2 MiB a minute. No leak is shown, and no bound. |
 | [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md) | Open in part: a revocation in a coordinator's own files. An attempt failed. |
-| [final_fault_record](final_fault_record.md) | Open, with no expected failure: missed deadlines under overload. |
+| [final_fault_record](final_fault_record.md) | Open, with no expected failure: missed deadlines under overload, and [one late exclusion](../audit.md#the-record-of-500-faults). |
 | [added_coordinator_reuses_live_name](added_coordinator_reuses_live_name.md) | Open in part: the first coordinator is down or frozen. |
 | [stopped_serial_skips_revocation_check](stopped_serial_skips_revocation_check.md) | Open. No fix was tried: it needs a new stored format. |
 | [interrupted_enrollment_uses_names](interrupted_enrollment_uses_names.md) | Open in part: SIGKILL. |
