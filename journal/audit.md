@@ -11,7 +11,7 @@ A fault is a scheduled one. A product is a stored job's or a batch's output. Req
 | seed | workers, data path, users | faults | kinds | requests | products | violations |
 |---|---|---|---|---|---|---|
 | 401 | 300, `peers`, 1 | 42 | 33 | 8,587 | 1,466 | none |
-| 402 | 300, `peers`, 1 | 62 | 25 | 9,341 | 1,734 | `excluded`: 4 |
+| 402 | 300, `peers`, 1 | 62 | 25 | 9,341 | 1,734 | one of `excluded`, item 4 below |
 | 403 | 300, `peers`, 1 | 55 | 25 | 8,298 | 1,445 | none |
 | 404 | 12, `peers`, 2 | 65 | 41 | 29,392 | 5,837 | none |
 | 405 | 10, `peers`, 1 | 77 | 41 | 26,077 | 5,435 | none |
@@ -26,14 +26,14 @@ Only its fleet run ended by itself. The others lack the final downloads and the 
 | seed | workers, data path, users | faults | kinds | requests | products | violations |
 |---|---|---|---|---|---|---|
 | 301 | 300, `peers`, 1 | 53 | 40 | 13,358 | 2,082 | none |
-| 302 | 300, `peers`, 1 | 83 | 33 | 13,582 | 2,603 | `fenced`: 3 |
+| 302 | 300, `peers`, 1 | 83 | 33 | 13,582 | 2,603 | one of `fenced`, item 3 below |
 | 303 | 12, `peers`, 2 | 96 | 41 | 37,731 | 7,442 | none |
 | 304 | 10, `peers`, 1 | 106 | 41 | 28,427 | 6,034 | none |
 | 305 | 12, `auto`, 2 | 106 | 41 | 52,071 | 10,550 | none |
 | 306 | `audit fleet` | 23 | each disturbance | 13,373 | 2,762 | none |
 | 307 | 10, `peers`, 1, at `--scale 2` | 29 | 29 | 6,112 | 1,058 | none |
 
-Before both came nine rehearsals on earlier commits, seeds 201 to 209, with 162 faults. I killed five to change the load or the code. Of the other four, the one on 300 workers violated `holders`: 2.
+Before both came nine rehearsals on earlier commits, seeds 201 to 209, with 162 faults. I killed five to change the load or the code. Of the other four, the one on 300 workers violated `holders` once, item 2.
 
 1. **The planner gave a small job on a fixed peer path up to 201 stripes.** On 300 local workers, 601 x 512 x 97 took 49 s collected, and 0.7 s directly. With `peers` it had 9 stripes, each a dealing of 10 CPU-seconds.
    I first blamed only the setup time, a constant that made bytes outweigh time. Without it the plan had 601 stripes: the price of a broken promise 5 fell as the healthy time rose.
