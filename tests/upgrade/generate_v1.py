@@ -19,8 +19,8 @@ import pandas as pd
 from privmm import LocalCluster
 from privmm.testing import WorkerProfile
 
-HISTORY_KEY = b"etcd/history"
-"""Since 6515fbe. Its value is a random ID, and no record."""
+RAW_KEY_PREFIX = b"etcd/"
+"""Since 6515fbe. The values of these keys are no records."""
 YEAR_S = 365 * 24 * 3600
 BATCH_ARGUMENTS = ["batch", "--features=features", "--weights=weights", "--output=scores", "--format=csv"]
 BATCH_ARGUMENTS += ["--fractional-bits=2", "--as-float"]
@@ -116,9 +116,11 @@ def read_etcd_records(config):
         {
             "key": base64.b64decode(item["key"]).decode(),
             "is_leased": "lease" in item,
-            "value": (describe_value if base64.b64decode(item["key"]) == HISTORY_KEY else describe_record)(
-                base64.b64decode(item.get("value", ""))
-            ),
+            "value": (
+                describe_value
+                if base64.b64decode(item["key"]).startswith(RAW_KEY_PREFIX)
+                else describe_record
+            )(base64.b64decode(item.get("value", ""))),
         }
         for item in sorted(
             json.load(opener.open(url, b'{"key": "AA==", "range_end": "AA=="}'))["kvs"],

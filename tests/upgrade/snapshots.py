@@ -24,7 +24,7 @@ from privmm.runtime import die_with_parent
 
 PEM = serialization.Encoding.PEM
 LEASE_TTL_S = 4
-SNAPSHOT_NAMES = [f"v{version}/{store}" for version in range(1, 8) for store in ("sqlite", "etcd")]
+SNAPSHOT_NAMES = [f"v{version}/{store}" for version in range(1, 9) for store in ("sqlite", "etcd")]
 
 
 class Snapshot:

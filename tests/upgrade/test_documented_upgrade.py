@@ -43,7 +43,9 @@ def machines(request, tmp_path, monkeypatch):
         endpoints = settings["coordinators"].values()
         ports = {str(item["port"]): str(reserver.reserve_ports(count_ports(1))) for item in endpoints}
         for path in [settings_path, *Path().rglob("*.toml")]:
-            path.write_text(re.sub(r'(port(?: =|":) )(\d+)', lambda m: m[1] + ports[m[2]], path.read_text()))
+            path.write_text(
+                re.sub(r'(port(?: =|":) )([1-9]\d*)', lambda m: m[1] + ports[m[2]], path.read_text())
+            )
         yield {
             role: [
                 shutil.copytree(path, Path(path.name)) for path in sorted(Path(f"cluster/{role}s").iterdir())

@@ -116,7 +116,7 @@ def test_exclusions_and_audit_trail_remain(snapshot, client):
         2: ["set_policy", "exclude", "backup", "revoke", "exclude", "join", "renew"],
     }[min(snapshot.version, 2)]
     first_actions = ["read", "delete"]
-    if snapshot.name in ("v4/sqlite", "v7/sqlite"):  # The first batch caught the liar.
+    if snapshot.name in ("v4/sqlite", "v7/sqlite", "v8/etcd"):  # The first batch caught the liar.
         first_actions.insert(1, "exclude")
         expected_actions[:2] = ["exclude", "set_policy"]
     changes = [action for action, _ in events if snapshot.version < 3 or action not in ("read", "delete")]
