@@ -12,7 +12,6 @@ from tests.cluster.support import (
     check_result,
     draw_inputs,
     find_leader,
-    keep_minimal_fleet,
     list_worker_names,
     reset_cluster,
     run_job,
@@ -70,24 +69,25 @@ def test_an_exclusion_and_a_failover_during_a_job(cluster, client):
     reset_cluster(cluster, client)
 
 
-def test_a_worker_without_a_peer_port_gets_dealt_shares(cluster, client, tmp_path):
-    """Every cell needs its piece, since only 2T + 1 workers run."""
-    worker = cluster.workers[0]
-    config = worker.config_path.read_text()
-    worker.config_path.write_text(re.sub(r"(?m)^peer_(port|host) = .*\n", "", config))
-    worker.restart()
-    cluster.wait_until_ready()
-    worker.config_path.write_text(config)
-    keep_minimal_fleet(cluster, client)
-    set_profiles([worker], tmp_path)
-    wait_until(
-        lambda: [item.peer_roles for item in client.list_workers() if item.name == worker.name] == ["none"]
-    )
-    check_is_dealt(run_job(client, 0, SHAPE))
+def test_a_worker_without_a_peer_port_gets_dealt_shares(tmp_path):
+    """Every cell needs its piece, since only 2T + 1 workers run. The other four have an honest majority."""
+    with start_cluster(5, 2) as cluster, cluster.connect() as client:
+        client.set_policy(data_path="dealt")
+        worker = cluster.workers[0]
+        config = worker.config_path.read_text()
+        worker.config_path.write_text(re.sub(r"(?m)^peer_(port|host) = .*\n", "", config))
+        worker.restart()
+        cluster.wait_until_ready()
+        set_profiles([worker], tmp_path)
+        wait_until(
+            lambda: (
+                [item.name for item in client.list_workers() if item.peer_roles == "none"] == [worker.name]
+            )
+        )
+        check_is_dealt(run_job(client, 0, SHAPE))
     [records] = load_peer_log(tmp_path / worker.name).values()
     assert any(isinstance(record.message, Subshares) and record.payload for record in records)
     assert not any(isinstance(record.message, OpenDealing) for record in records)
-    worker.restart()
 
 
 def test_newcomers_get_dealt_shares_with_z_from_an_entropy_device(tmp_path):

@@ -263,7 +263,7 @@ def test_a_shard_collects_nothing_for_a_minute_once_most_collectors_have_failed(
 def test_a_delaying_collector_is_chosen_last_until_the_others_have_caused_as_much_delay():
     workers = [Mock(history=WorkerHistory()) for _ in range(10)]
     histories = {str(index): worker.history for index, worker in enumerate(workers)}
-    roles = PeerRoles(Mock(histories=histories, iterate_workers=lambda _: workers), 0)
+    roles = PeerRoles(Mock(histories=histories, iterate_workers=lambda _: workers, max_malicious_count=1), 0)
     roles.find_peers, roles._is_slow = Mock(), lambda worker: False
     roles.record_delays({"0/instance": 5.0})
     last_count = 0

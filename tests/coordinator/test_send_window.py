@@ -1,7 +1,6 @@
 """The bound on the share bytes that a shard has in the network."""
 
 import random
-from types import SimpleNamespace
 
 from privmm.coordinator.shard.send_window import SendWindow
 from tests.coordinator.distribution import Session
@@ -74,6 +73,14 @@ def test_at_most_a_tenth_of_the_fleet_is_exempt_from_the_window():
     assert send_until_blocked(window, sessions[::-1], sessions, 2) == 4 + 4
 
 
+def test_further_connections_of_a_worker_exempt_no_more_from_the_window():
+    window, sessions = create_window(40)
+    window.set_rates(2e7, 1e9, [*sessions, *(Session(1 + index % 4) for index in range(12))])
+    for index in range(10):
+        send_until_blocked(window, sessions[4 * index : 4 * index + 4], sessions, 0.2 * index)
+    assert send_until_blocked(window, sessions[::-1], sessions, 2) == 4 + 4
+
+
 def test_an_exemption_from_the_window_expires():
     window, sessions = create_window(40)
     send_until_blocked(window, sessions, sessions, 0)
@@ -82,8 +89,9 @@ def test_an_exemption_from_the_window_expires():
 
 
 def count_tiles_in_transit(shard_bytes_per_second, link_bytes_per_second, round_trips_s):
-    window, _ = create_window(0)
-    workers = [SimpleNamespace(get_min_round_trip_s=lambda value=value: value) for value in round_trips_s]
+    window, workers = create_window(0)[0], [Session(1 + index) for index in range(len(round_trips_s))]
+    for worker, value in zip(workers, round_trips_s, strict=True):
+        worker.get_min_round_trip_s = lambda value=value: value
     window.set_rates(shard_bytes_per_second, link_bytes_per_second, workers)
     return len(fill_window(window))
 

@@ -31,6 +31,8 @@ def test_an_idle_fleet_gets_a_collected_code_with_a_large_recovery_threshold():
     [
         (BATCH, {"data_path": "direct"}),
         (BATCH, {"peer_count": 0}),
+        (BATCH, {"peer_count": 10}),
+        (BATCH, {"peer_count": 30}),
         (BATCH._replace(stores_masks=True), {}),
         (BATCH, {"shard_rates": LinkRates(6e5, 6e5, 1.2e6)}),
         (BATCH, {"macs_per_second": 1e8}),
@@ -45,6 +47,8 @@ def test_an_idle_fleet_gets_a_collected_code_with_a_large_recovery_threshold():
     ids=[
         "policy",
         "no ports",
+        "only a tenth has ports",
+        "no majority without a tenth",
         "entropy device",
         "timeouts",
         "slow CPUs",

@@ -51,6 +51,15 @@ def test_the_direct_path_serves_without_peer_ports_or_peer_paths(has_peer_port, 
     assert not any(task.is_collected for _, task in harness.list_commands(Task))
 
 
+@pytest.mark.parametrize(("ported_count", "has_roles"), [(2, False), (4, False), (5, True)])
+def test_peer_roles_need_more_honest_candidates_than_the_fleet_has_malicious_workers(ported_count, has_roles):
+    harness = Harness(20 - ported_count)
+    for index in range(ported_count):
+        harness.add_worker(f"p{index}", has_peer_port=True)
+    harness.add_job("j", paths=FORCED)
+    assert bool(list_dealers(harness)) == bool(list_collectors(harness)[0]) == has_roles
+
+
 def test_a_share_is_dealt_only_to_a_group_for_which_that_sends_fewer_bytes():
     harness = Harness(has_peer_port=True)
     harness.add_job("j", 4, reused="ab", paths=DEALT)

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import random
 import time
 from collections.abc import Callable, Iterable
@@ -14,13 +13,13 @@ import msgspec
 from privmm.coordinator.messages import ClusterView, get_holder_id
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.errors import PrivmmError
+from privmm.planning.quorums import count_malicious_workers, get_worker_name
 from privmm.protocol import messages
 from privmm.protocol.connection import PeerError
 from privmm.protocol.identity import Identity, get_peer_identity
 from privmm.protocol.keepalive import KeepaliveConnection
 from privmm.protocol.peer_messages import PeerEndpoint
 from privmm.scheduling.message_budget import MessageBudget
-from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
 MAX_CONNECTIONS_PER_WORKER = 4
 STALLED_INTERVAL_COUNT = 2
@@ -144,8 +143,9 @@ class SessionTable:
 
     def count_queueing_intervals(self) -> int:
         """Return the delay of a retransmission on a congested link. No tenth of the workers can set it."""
-        durations_s = sorted((item.get_max_round_trip_s() for item in self.active.values()), reverse=True)
-        index = min(math.ceil(MALICIOUS_FRACTION * len(durations_s)), len(durations_s) - 1)
+        sessions = {get_worker_name(key): item for key, item in self.active.items()}.values()
+        durations_s = sorted((item.get_max_round_trip_s() for item in sessions), reverse=True)
+        index = min(count_malicious_workers(len(sessions)), len(sessions) - 1)
         return int(2 * durations_s[index] / HEARTBEAT_INTERVAL_S) if durations_s else 0
 
     def exclude_worker(self, name: str) -> None:

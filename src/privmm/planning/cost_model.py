@@ -16,12 +16,12 @@ from privmm.coding.parameters import Code
 from privmm.planning.memory import count_window_cells, get_dealer_memory_bytes, get_dealing_bytes
 from privmm.planning.paths import (
     DIRECT_PATHS,
-    MALICIOUS_FRACTION,
     DataPath,
     Paths,
     count_dealt_shares,
     count_slices,
 )
+from privmm.planning.quorums import count_malicious_workers
 
 Limit = Literal["compute", "link", "trusted"]
 """The resource that bounds a job: the workers' processors, their links, or the shards."""
@@ -461,7 +461,7 @@ def _estimate_piece_usage(workload: Workload, is_collected: bool) -> Usage:
 
 def _add_sabotage(workload: Workload, fleet: FleetSummary, usage: Usage) -> Usage:
     """Each malicious worker asks for all its shares directly, and spoils the collections in progress once."""
-    malicious_count = float(MALICIOUS_FRACTION) * fleet.planned_count
+    malicious_count = count_malicious_workers(fleet.planned_count)
     share_bytes = BYTES_PER_RESIDUE * (workload.a.residue_count + workload.b.residue_count)
     share_bytes *= malicious_count * workload.paths.is_dealt
     usages = [usage, Usage(share_bytes * S_PER_SHARE_BYTE, share_bytes)]

@@ -1,8 +1,8 @@
 """The routes of a plan's shares and pieces, and the arithmetic of a dealing's size."""
 
-import math
-from fractions import Fraction
 from typing import Literal, NamedTuple
+
+from privmm.planning.quorums import count_malicious_workers
 
 DataPath = Literal["auto", "direct", "peers", "dealt", "collected"]
 """The policy. With `auto` the planner chooses. Each other value names one of FIXED_PATHS.
@@ -10,9 +10,6 @@ DataPath = Literal["auto", "direct", "peers", "dealt", "collected"]
 Force one only to compare paths, or `direct` to avoid traffic between workers. A fixed choice can lose:
 over 3x for `direct` behind a thin uplink, and 17x for `peers` on a small job. See journal/path-choice.md.
 """
-
-MALICIOUS_FRACTION = Fraction(1, 10)
-"""Promise 5 holds while at most this fraction of the workers is malicious."""
 
 
 class Paths(NamedTuple):
@@ -37,7 +34,7 @@ def count_slices(dealer_count: int, mask_count: int, worker_count: int) -> int:
 
     Locating a wrong subshare takes two spare ones, so there are two spare dealers for each malicious worker.
     """
-    spare_count = 2 * math.ceil(MALICIOUS_FRACTION * worker_count)
+    spare_count = 2 * count_malicious_workers(worker_count)
     return max(1, dealer_count - mask_count - spare_count) if dealer_count > mask_count else 0
 
 

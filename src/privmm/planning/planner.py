@@ -23,6 +23,7 @@ from privmm.planning.cost_model import (
     get_peer_setup_time,
 )
 from privmm.planning.paths import DIRECT_PATHS, FIXED_PATHS, Paths
+from privmm.planning.quorums import count_malicious_workers, has_honest_majority
 
 MAX_CELL_COUNT = 1 << 20
 """Of one job. The error bound in docs/security.md depends on it."""
@@ -232,13 +233,16 @@ def _list_paths(problem: Problem, fleet: FleetSummary) -> list[Paths]:
 
     With an entropy device, pads would weaken secrecy, and only the shards that can read it could deal.
     On one machine, peer roles only add work for the same cores.
+    The roles need an honest majority of peers, even after as many as may be malicious have lost theirs.
     A batch never drops a peer path, because workers measure lower rates under its own load.
     """
     if paths := FIXED_PATHS.get(fleet.data_path):
         return [paths._replace(is_collected=False) if problem.stores_masks else paths]
     is_link_too_slow = fleet.shard_rates and min(fleet.shard_rates) < _MIN_PEER_SHARD_BYTES_PER_SECOND
     is_one_machine = fleet.shared_core_count and not fleet.has_slow_coordinator_links
-    if not fleet.peer_count or problem.stores_masks or is_link_too_slow or is_one_machine:
+    malicious_count = count_malicious_workers(fleet.usable_count)
+    has_peers = has_honest_majority(fleet.peer_count - malicious_count, malicious_count)
+    if not has_peers or problem.stores_masks or is_link_too_slow or is_one_machine:
         return [DIRECT_PATHS]
     options = (sorted({is_used, True}) for is_used in problem.batch_paths[:2])
     return list(itertools.starmap(Paths, itertools.product(*options)))

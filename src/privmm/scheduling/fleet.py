@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from privmm.planning.cost_model import WORKER_CPU_S_PER_BYTE, FleetSummary
 from privmm.planning.memory import CELL_MEMORY_FRACTION
+from privmm.planning.quorums import count_malicious_workers, count_names, get_worker_name
 from privmm.protocol.specs import WorkerStatus
 from privmm.scheduling import tuning
 from privmm.scheduling.history import WorkerHistory
@@ -158,7 +159,7 @@ class Fleet:
     def add_worker(self, key: str, status: WorkerStatus, point: int | None) -> FleetWorker:
         """`key` is the worker's name, a slash, and the ID of its process."""
         index = heapq.heappop(self._free_indexes) if self._free_indexes else len(self.workers)
-        worker = FleetWorker(key, index, status, point, self.histories[key.partition("/")[0]])
+        worker = FleetWorker(key, index, status, point, self.histories[get_worker_name(key)])
         self.workers[key] = self._workers_by_index[index] = worker
         self._group_point(worker.point, self._workers_by_point.get(worker.point, NO_WORKERS) | worker.as_set)
         for shard in self.shards.values():
@@ -197,7 +198,7 @@ class Fleet:
             self.usable &= shard.workers
         self.pace = measure_pace([worker.status for worker in self.workers.values()])
         self.round_trip_s = statistics.median([item.round_trip_s for item in self.workers.values()] or [0.0])
-        self.max_malicious_count = math.ceil(tuning.MALICIOUS_FRACTION * len(self.workers))
+        self.max_malicious_count = count_malicious_workers(count_names(self.workers))
         self._fitting_workers.clear()
         return [shard for shard in previous if shard not in self.live_shards]
 

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from privmm.planning.memory import get_collection_bytes, get_role_memory_bytes
 from privmm.planning.paths import count_dealt_shares, count_slices
+from privmm.planning.quorums import get_worker_name, has_honest_majority
 from privmm.protocol.operations_api import PeerPortState, PeerRoleState
 from privmm.protocol.specs import get_piece_size
 from privmm.scheduling import tuning
@@ -20,7 +21,6 @@ from privmm.scheduling.history import WorkerHistory
 from privmm.scheduling.state import Cell, Job, Share
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
-_PROMPT_FRACTION = 1 - 2 * tuning.MALICIOUS_FRACTION
 _RESERVED_FRACTION = 0.75
 """Of a collector's memory. The rest is for the cells whose spare it is, which have no reservation."""
 
@@ -78,28 +78,29 @@ class PeerRoles:
     def record_report(self, reporter: FleetWorker, names: Iterable[str], now: float) -> None:
         for history in filter(None, map(self._fleet.histories.get, names)):
             reporters = self._reporters[history] = self._reporters.get(history, NO_WORKERS) | reporter.as_set
-            if len(reporters) > tuning.REPORT_QUORUM_FACTOR * self._fleet.max_malicious_count:
+            if has_honest_majority(len(reporters), self._fleet.max_malicious_count):
                 del self._reporters[history]
                 history.peer_pause.start(now)
                 self.update_at = now
 
     def record_late_collectors(self, keys: Iterable[str], now: float) -> None:
         for key in keys:
-            if history := self._fleet.histories.get(key.partition("/")[0]):
+            if history := self._fleet.histories.get(get_worker_name(key)):
                 history.collector_pause.start(now)
                 self.update_at = now
 
     def record_delays(self, delays_s: dict[str, float]) -> None:
-        """Queue each collector behind the others, by its delay. The last fifth collects last.
+        """Queue each collector behind the others, by its delay. The last fifth of the fleet collects last.
 
         A worker leaves that fifth once the others' delays have passed its own. So slow collectors, however
         they time their answers, together cause about as much delay as the prompt ones do.
         """
         for key, delay_s in delays_s.items():
-            if history := self._fleet.histories.get(key.partition("/")[0]):
+            if history := self._fleet.histories.get(get_worker_name(key)):
                 history.collector_delay_s = max(history.collector_delay_s, self._max_delay_s) + delay_s
         totals_s = sorted(w.history.collector_delay_s for w in self._fleet.iterate_workers(self.find_peers()))
-        self._max_delay_s = totals_s[int(_PROMPT_FRACTION * len(totals_s))] if totals_s else 0.0
+        index = max(0, len(totals_s) - 1 - 2 * self._fleet.max_malicious_count)
+        self._max_delay_s = totals_s[index] if totals_s else 0.0
 
     def pause_fleet(self, now: float) -> None:
         """The workers do not reach each other. New plans still count on the peers, since they last long."""
@@ -110,9 +111,9 @@ class PeerRoles:
 
     def choose_dealers(self, share: Share, recipient_count: int) -> Dealing | None:
         """Return None if the shard should send `share` itself."""
-        if self._is_paused or not share.paths.is_dealt:
+        if not share.paths.is_dealt:
             return None
-        dealers = self.find_peers() - share.holders.sharing_set.refused
+        dealers = self._find_candidates(share.holders.sharing_set.refused)
         dealer_count, geometry = self._fleet.count_points(dealers), share.geometry
         mask_count = geometry.code.get_mask_count(share.spec.side)
         if not (slice_count := count_slices(dealer_count, mask_count, len(self._fleet.usable))):
@@ -147,8 +148,7 @@ class PeerRoles:
         worker collects only if the others are full, and several primes only if there are too few workers.
         """
         refused = a.holders.sharing_set.refused | b.holders.sharing_set.refused
-        candidates = NO_WORKERS if self._is_paused else self.find_peers() - self._late_collectors - refused
-        workers = list(self._fleet.iterate_workers(candidates))
+        workers = list(self._fleet.iterate_workers(self._find_candidates(refused | self._late_collectors)))
         self._generator.shuffle(workers)
         workers.sort(key=self._rank_collector)
         size_bytes, prime_count, chosen = _get_collection_bytes(a, b), a.spec.prime_count, list[FleetWorker]()
@@ -170,6 +170,11 @@ class PeerRoles:
 
     def find_peers(self) -> WorkerSet:
         return (self._fleet.usable & self._ported) - self._stopped - self._fleet.overdue
+
+    def _find_candidates(self, ineligible: WorkerSet) -> WorkerSet:
+        """Return the workers that may take a role, or none if most of them could be malicious."""
+        workers = NO_WORKERS if self._is_paused else self.find_peers() - ineligible
+        return workers if has_honest_majority(len(workers), self._fleet.max_malicious_count) else NO_WORKERS
 
     def _is_slow(self, worker: FleetWorker) -> bool:
         full_rate = self._fleet.pace.link_bytes_per_second

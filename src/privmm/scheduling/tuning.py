@@ -1,10 +1,7 @@
 """The scheduler's tuning values. journal/scheduler-policies.md leads to the evidence."""
 
-from privmm.planning import paths
-
 # What the scheduler believes of the fleet.
 
-MALICIOUS_FRACTION = paths.MALICIOUS_FRACTION
 MIN_MEASURED_FRACTION = 1 / 3
 """A quantile is used once more than this fraction of the fleet has a measurement. Of fewer reports, the
 malicious ones could set it."""
@@ -149,8 +146,6 @@ shares just before their tasks reach it."""
 
 # Dealers and collectors.
 
-REPORT_QUORUM_FACTOR = 2
-"""A worker's peer roles stop once more than this many times the malicious workers have reported it."""
 ROLE_PAUSE_S = 60.0
 MIN_FLEET_PAUSE_S, MAX_FLEET_PAUSE_S = 30.0, 480.0
 """Nobody deals or collects for this long after a dealing has timed out for most recipients. The pause doubles

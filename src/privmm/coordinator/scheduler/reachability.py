@@ -5,7 +5,6 @@ none. The workers that may be malicious cannot cause a verdict, unless no job ca
 A connection that congestion may have stalled counts against none either.
 """
 
-import math
 import time
 from collections import Counter
 from collections.abc import Iterable, Mapping
@@ -13,7 +12,7 @@ from collections.abc import Iterable, Mapping
 from privmm.coordinator.messages import ShardHeartbeat
 from privmm.coordinator.sessions import STALLED_INTERVAL_COUNT, SessionTable
 from privmm.coordinator.silence import SUSPICION_S, SilenceLimit
-from privmm.scheduling import tuning
+from privmm.planning.quorums import count_malicious_workers, count_names
 from privmm.scheduling.fleet import Fleet
 from privmm.scheduling.worker_set import NO_WORKERS, WorkerSet
 
@@ -26,11 +25,6 @@ _SHORTAGE_LIFETIME_S = 10.0
 _SCHEDULER_NAME = "scheduler"
 _MAX_LOST_FRACTION = 0.25
 _MAX_LOST_FRACTION_AT_RECOVERY = 0.2
-
-
-def _count_names(keys: Iterable[str]) -> int:
-    """Several processes can use one credential, and the scheduler admits only the first."""
-    return len({key.rpartition("/")[0] for key in keys})
 
 
 def _increment_counts(counts: Counter[str], keys: Iterable[str]) -> Counter[str]:
@@ -50,8 +44,7 @@ class _CongestionFilter:
         """Call once an interval. Losses of over a tenth of the workers show a congested shared link."""
         self._loss_ages = {key: age + 1 for key, age in self._loss_ages.items() if age < LOSS_INTERVAL_COUNT}
         self._loss_ages.update(dict.fromkeys(lossy_keys, 1))
-        max_malicious_count = math.ceil(tuning.MALICIOUS_FRACTION * worker_count)
-        self._is_fleet_congested = _count_names(self._loss_ages) > max_malicious_count
+        self._is_fleet_congested = count_names(self._loss_ages) > count_malicious_workers(worker_count)
 
     def filter_stalled_keys(self, process: str, keys: Iterable[str]) -> set[str]:
         """Return those of `keys` that have been stalled for longer without congestion than with it.
@@ -143,10 +136,10 @@ class ReachabilityMonitor:
             k for k, n in self._unregistered_counts.items() if n >= CONNECTION_INTERVAL_COUNT
         }
         reached_keys = fleet.workers.keys() - stalled_keys
-        reached_count = _count_names(reached_keys) if self.missing_keys else len(reached_keys)
+        reached_count = count_names(reached_keys) if self.missing_keys else len(reached_keys)
         best_count = max(
             (
-                _count_names(reached_keys | self.missing_keys.intersection(heartbeat.answering_keys))
+                count_names(reached_keys | self.missing_keys.intersection(heartbeat.answering_keys))
                 for heartbeat in heartbeats.values()
                 if heartbeat.answering_keys
             ),
@@ -186,7 +179,7 @@ class ReachabilityMonitor:
 
     def _get_required_count(self, best_count: int, max_lost_fraction: float) -> float:
         """Return how many of `best_count` workers must remain usable."""
-        lost_count = max(max_lost_fraction * best_count, math.ceil(tuning.MALICIOUS_FRACTION * best_count))
+        lost_count = max(max_lost_fraction * best_count, count_malicious_workers(best_count))
         return max(best_count - lost_count, self.min_worker_count * (best_count >= self.min_worker_count))
 
     def _select_partial_shards(

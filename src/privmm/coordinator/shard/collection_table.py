@@ -1,6 +1,5 @@
 """What a shard's collected cells share: its link, its clock and its record of failed pushes. No I/O."""
 
-import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any, Protocol
@@ -14,11 +13,11 @@ from privmm.coordinator.shard.collection import AuthorRecord, CollectedCell, Col
 from privmm.coordinator.shard.collector_timing import CollectorTiming
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.privacy_gate import CertifiedSession, PrivacyGate
+from privmm.planning.quorums import count_malicious_workers, count_names, has_honest_majority
 from privmm.protocol import collecting_messages as messages
 from privmm.protocol.commands import Message, OpenCell
 from privmm.protocol.specs import Run
 from privmm.scheduling import events
-from privmm.scheduling.tuning import MALICIOUS_FRACTION, REPORT_QUORUM_FACTOR
 
 if TYPE_CHECKING:
     from privmm.coordinator.shard.piece_receiver_state import PieceReceiverState
@@ -160,6 +159,9 @@ class CollectionTable:
         """This clock stops while a check is overdue: a paused or busy shard reads no answer."""
         return min(self.actions.get_time() - self._paused_s, self._check_at)
 
+    def count_malicious_workers(self) -> int:
+        return count_malicious_workers(count_names(self._sessions))
+
     def find_collector(self, worker_key: str) -> tuple[CollectingSession, int] | None:
         """Return the session and the peer index of an active worker that has a peer port."""
         session = self._sessions.get(worker_key)
@@ -177,7 +179,7 @@ class CollectionTable:
         """Whether the pushes of more connected authors have failed than the malicious ones could feign."""
         keys = self._failed_pushes[collector.session.key]
         keys -= {key for key in keys if key not in self._sessions}
-        return len(keys) > REPORT_QUORUM_FACTOR * math.ceil(MALICIOUS_FRACTION * len(self._sessions))
+        return bool(keys) and has_honest_majority(count_names(keys), self.count_malicious_workers())
 
     def _request_results(self) -> None:
         cells = self.cells.values()

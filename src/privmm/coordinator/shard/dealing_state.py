@@ -16,10 +16,10 @@ from privmm.coding.masks import draw_keys
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.transfer import Dealing, DistributorActions, Recipient, Transfer
 from privmm.planning.memory import count_dealing_tiles
+from privmm.planning.quorums import count_malicious_workers, count_names
 from privmm.protocol import dealing_messages as messages
 from privmm.protocol.counters import Counters
 from privmm.scheduling.events import DealingTimedOut, PeerTrafficCounted
-from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
 _MAX_DEALER_BUFFER_BYTES = 2 << 20
 _CHECK_INTERVAL_S = 0.5
@@ -29,6 +29,7 @@ _QUORUM_TIMEOUT_S = 300.0
 """The wait for more than a tenth of the recipients. They may have the dealings of all other shards queued
 ahead of this one, and an honest one reports its own failure."""
 _STALL_TIMEOUT_S = 3.0
+_ALL_SPARES_DURATION_S = 600.0
 _LINK_TIME_FACTOR = 10
 _STRAGGLER_FACTOR, _STRAGGLER_TIMEOUT_S = 3, 2.0
 """The last tenth of the recipients gets this multiple of the others' time, and then this long."""
@@ -50,8 +51,8 @@ class DealingState:
         self.dealings: dict[bytes, Dealing] = {}
         self.stalled_dealers: set[Recipient] = set()
         """They have left a dealing with a full write buffer, and have not been writable since."""
-        self._needs_all_spares = False
-        """Whether a dealing has failed for more recipients than may be malicious."""
+        self._needs_all_spares_until = -math.inf
+        """Set when a dealing has failed for more recipients than may be malicious."""
 
     # Filling.
 
@@ -139,9 +140,10 @@ class DealingState:
 
         A tenth of the fleet stays spare, for dealers that stall or vanish. Return 0 if no spare is saved.
         """
-        if self._needs_all_spares or not (excluded_count := self._actions.count_excluded_workers()):
+        excluded_count = self._actions.count_excluded_workers()
+        if not excluded_count or self._actions.get_time() < self._needs_all_spares_until:
             return 0
-        liar_count = math.ceil(MALICIOUS_FRACTION * (len(self._sessions) + excluded_count)) - excluded_count
+        liar_count = count_malicious_workers(count_names(self._sessions) + excluded_count) - excluded_count
         spare_count = max(2 * liar_count, self._count_malicious_workers())
         return dealer_count - transfer.geometry.code.get_mask_count(transfer.share.side) - spare_count
 
@@ -172,7 +174,8 @@ class DealingState:
         if isinstance(report, messages.DealingFailed):
             self._fall_back(dealing.transfer, [session], dealing.mask)
             dealing.failed_count += 1
-            self._needs_all_spares |= dealing.failed_count > self._count_malicious_workers()
+            if dealing.failed_count > self._count_malicious_workers():
+                self._needs_all_spares_until = self._actions.get_time() + _ALL_SPARES_DURATION_S
             dealing.timeout_count += self._actions.get_time() > dealing.sealed_at + _STALL_TIMEOUT_S
         else:
             self._report_traffic(dealing, dealing.slicing.threshold * dealing.subshare_size_bytes)
@@ -249,7 +252,7 @@ class DealingState:
         return max(count - self._count_malicious_workers(), math.ceil(count / 2))
 
     def _count_malicious_workers(self) -> int:
-        return math.ceil(MALICIOUS_FRACTION * len(self._sessions))
+        return count_malicious_workers(count_names(self._sessions))
 
     def _get_index(self, session: Recipient) -> int:
         entry = self._directory.get_entry(session)

@@ -42,13 +42,13 @@ from privmm.coordinator.shard.transfer import (
 )
 from privmm.planning.cost_model import S_PER_COEFFICIENT
 from privmm.planning.memory import BUFFER_MEMORY_FRACTION
+from privmm.planning.quorums import count_malicious_workers, count_names
 from privmm.protocol.commands import CancelSegment, SendSegment
 from privmm.protocol.counters import Counters
 from privmm.protocol.dealing_messages import DealerTile
 from privmm.protocol.messages import Tile
 from privmm.protocol.specs import SegmentSpec, ShareSpec
 from privmm.scheduling.events import TransferAborted
-from privmm.scheduling.tuning import MALICIOUS_FRACTION
 
 _ENCODER_COUNT = 2  # One transfer encodes while the other sends.
 _FULL_WAVE_FRACTION = 0.9
@@ -239,8 +239,8 @@ class DistributorState:
         build_s = transfer.geometry.count_coefficient_residues(range(1)) * S_PER_COEFFICIENT
         if transfer.phase != Wait.FULL_WAVE:
             transfer.wave_deadline = now + _MAX_WAIT_FACTOR * build_s
-        max_count = math.ceil(MALICIOUS_FRACTION * len(self._sessions))
         blocked = {session for session in transfer.awaited_tiles if not session.is_writable}
+        max_count = count_malicious_workers(count_names(self._sessions)) if blocked else 0
         awaited_count = len(transfer.awaited_tiles) - min(len(blocked & self._stalled), max_count)
         if len(transfer.awaited_tiles) - len(blocked) >= _FULL_WAVE_FRACTION * awaited_count:
             return False

@@ -10,6 +10,8 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from privmm.planning.quorums import get_worker_name
+
 _WINDOW_BYTES = 16 << 20
 _ROUND_S = 0.1
 """A transfer takes up no more of the window than its link carries in this time."""
@@ -20,8 +22,7 @@ Transfer = tuple[int, str]
 
 
 def _get_name(transfer: Transfer) -> str:
-    """A worker chooses the instance ID that follows the last slash of its key. Its name is certified."""
-    return transfer[1].rsplit("/", 1)[0]
+    return get_worker_name(transfer[1])
 
 
 @dataclass(slots=True)

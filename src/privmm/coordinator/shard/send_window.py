@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from privmm.coordinator.shard.transfer import Recipient
 from privmm.planning.cost_model import SLOWDOWN
-from privmm.scheduling.tuning import MALICIOUS_FRACTION
+from privmm.planning.quorums import count_malicious_workers
 
 _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 1 << 20, 12 << 20
 _TYPICAL_TILE_BYTES = 1 << 19
@@ -57,7 +57,8 @@ class SendWindow:
         self, shard_bytes_per_second: float, link_bytes_per_second: float, sessions: Collection[Recipient]
     ) -> None:
         """Allow what the shard sends while one tile reaches a slowed worker. More would only queue."""
-        sample = self._generator.sample(list(sessions), min(len(sessions), _ROUND_TRIP_SAMPLE_COUNT))
+        workers = list({session.identity.name: session for session in sessions}.values())
+        sample = self._generator.sample(workers, min(len(workers), _ROUND_TRIP_SAMPLE_COUNT))
         round_trip_s = statistics.median([session.get_min_round_trip_s() for session in sample] or [0.0])
         tile_s = SLOWDOWN * _TYPICAL_TILE_BYTES / link_bytes_per_second
         transit_s = tile_s + round_trip_s + _MIN_POLL_INTERVAL_S
@@ -67,7 +68,7 @@ class SendWindow:
             min(_MAX_TRANSFER_S, self._limit_bytes / _MIN_BYTES_PER_SECOND),
             self._limit_bytes / (_MIN_LINK_FRACTION * shard_bytes_per_second),
         )
-        self._max_exempt_count = int(MALICIOUS_FRACTION * len(sessions))
+        self._max_exempt_count = count_malicious_workers(len(workers))
 
     def poll(self, now: float) -> float:
         """Return 0 if the window has room for a tile, or else the seconds until the next call."""
