@@ -11,7 +11,7 @@ from privmm.metadata.records import Chunk
 from privmm.tolerance import Floats
 
 EXPONENT_DTYPE = np.dtype("<i2")
-BOUND_DTYPE = np.dtype("<f8")
+BOUND_DTYPE = CENTRE_DTYPE = np.dtype("<f8")
 RESIDUAL_UNIT = 2.0**-8
 
 
@@ -24,6 +24,12 @@ class Scales(msgspec.Struct, frozen=True, kw_only=True):
     """For each entry of a small fixed-point matrix: what rounding removed, as an int8 in RESIDUAL_UNIT."""
     is_exact: bool = False
     """Of scaled features: whether float64 held all their values before they were centred."""
+    centres: bytes | None = None
+    """For each column of centred features: the value that was subtracted. They are patients' data."""
+    is_disputed: bool = False
+    """Of centred features: whether other cohorts have set unsuitable factors."""
+    source_digests: frozenset[bytes] = frozenset()
+    """Identify the unrounded inputs of a scaled matrix: one, or one for each model of a pack."""
 
     def get_units(self, count: int) -> Floats:
         if self.exponents is None:

@@ -150,12 +150,18 @@ class Job:
         with closing(self._convert_blocks(manifest, converter.discard_product(), converter)) as blocks:
             return read_blocks(blocks)
 
-    def transform_scores(self, blocks: Iterable[Floats]) -> Blocks:
-        """Apply `output_options` to all of the product's blocks, and then extend `info.error_bound`."""
-        transform = ScoreTransform(self.output_options)
-        yield from map(transform.transform_block, blocks)
-        if self.info.error_bound is not None:
-            self._set_error_bound(transform.bound_error(self.info.error_bound))
+    def transform_scores(self, blocks: Iterable[Floats], converter: ScoreConverter | None = None) -> Blocks:
+        """Apply `output_options` to all of the product's blocks. `info.error_bound` covers those so far."""
+        transform, origin = ScoreTransform(self.output_options), converter or self.info
+
+        def extend_error_bound() -> None:
+            if origin.error_bound is not None:
+                self._set_error_bound(transform.bound_error(origin.error_bound))
+
+        for block in map(transform.transform_block, blocks):
+            extend_error_bound()
+            yield block
+        extend_error_bound()
         if cause := transform.find_refusal(self.info.error_bound, self.score_settings.tolerance):
             raise ToleranceError(cause)
 
@@ -249,10 +255,15 @@ class Job:
             if converter and not is_predicted and (converter.needs_spreads or converter.may_recompute):
                 integers = _hold_blocks(integers, resources, is_small, directory)
             blocks = resources.enter_context(closing(self._convert_blocks(manifest, integers, converter)))
-            may_refuse = self.info.refusal or (converter and converter.may_refuse)
-            yield from (
-                _hold_blocks(blocks, resources, is_small) if withholds_blocks and may_refuse else blocks
-            )
+            is_withheld = withholds_blocks and self._may_refuse(converter)
+            yield from _hold_blocks(blocks, resources, is_small) if is_withheld else blocks
+
+    def _may_refuse(self, converter: ScoreConverter | None) -> bool:
+        """Return whether `_convert_blocks` may raise a ToleranceError after its last block."""
+        if self.info.refusal or not converter:
+            return bool(self.info.refusal)
+        tolerance = self.score_settings.tolerance
+        return converter.may_refuse or self.output_options.may_refuse(converter.max_magnitude, tolerance)
 
     def _convert_blocks(
         self, manifest: Manifest, blocks: Iterable[NDArray[np.int64]], converter: ScoreConverter | None
@@ -269,7 +280,9 @@ class Job:
         with closing(iterate_checked_scores()) as scores:
             # The highest scores are selected first, and only they are transformed.
             yield from (
-                self.transform_scores(scores) if converter and not self.output_options.top_k else scores
+                self.transform_scores(scores, converter)
+                if converter and not self.output_options.top_k
+                else scores
             )
 
     def _has_ended(self) -> bool:

@@ -111,8 +111,11 @@ class Deliverer:
         except _PRODUCT_ERRORS as error:
             self._budget.raise_if_aborted()
             if isinstance(error, ToleranceError) and self._plan.output_directory:
-                name = job.info.a_name if isinstance(product.weights.source, Matrix) else job.info.b_name
-                self._ledger.record_refusal(product, str(error), split_variant(name)[1])
+                # An adopted job may have other scales. It has none with a Matrix, whose name has no variant.
+                variant = self._preparer.get_variant(product.features)
+                if not isinstance(product.weights.source, Matrix):
+                    variant = split_variant(job.info.b_name)[1]
+                self._ledger.record_refusal(product, str(error), variant)
             return Delivery(None, error, job.info.error)
 
     def _write_output(self, product: Product, job: Job) -> None:

@@ -16,9 +16,10 @@ from privmm.client.batch.digests import check_size, hash_files, hash_matrix, is_
 from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
 from privmm.client.formats.directories import check_directory
 from privmm.client.formats.locations import LocalLocation
+from privmm.client.formats.provenance import read_declaration
 from privmm.client.formats.source import ReadError, translate_read_errors
 from privmm.client.formats.streams import is_stream
-from privmm.client.formats.suffixes import get_suffix
+from privmm.client.formats.suffixes import TEXT_SUFFIXES, get_suffix
 from privmm.client.scoring.factors import Factor
 from privmm.errors import FailureKind, InvalidInputError
 from privmm.protocol.api import MatrixSizeError
@@ -32,7 +33,7 @@ _MAX_COUNTED_ENTRY_COUNT = 1 << 22
 """A table that does not state its row count is read this far to count its rows. A longer one has no size."""
 _MAX_UNCHECKED_BYTES = 1 << 30
 """A larger input is hashed only if its shape is within the limits."""
-_READER_VERSION = 5
+_READER_VERSION = 6
 """Part of every key. Increment it when a release reads or scores an unchanged input differently, so that the
 outputs, spools, jobs and matrices of earlier releases are not used."""
 
@@ -102,6 +103,11 @@ class Input(Factor):
         """An error of the caller's function fails only this input's products."""
         with translate_read_errors(self.description):
             return super().load_source()
+
+    def describe_error(self, error: InvalidInputError) -> InvalidInputError:
+        """Name the input at fault, which is this one unless its read has read another."""
+        side, name = error.subject = error.subject or (self.side, self.name)
+        return error.reword(f"{side} {name!r}: {error}")
 
     def verify_key(self) -> None:
         """Raise InvalidInputError unless the input still has the key that it had before its other reads."""
@@ -195,13 +201,19 @@ class FileInput(Input):
         if not is_content_in_files(self._location, self._files):
             return super()._get_version()
         if all(status.is_object_version for status in self._files.values()):
-            return str(self._location), [
-                (name, item.size_bytes, item.version) for name, item in self._files.items()
-            ]
+            versions = [(name, item.size_bytes, item.version) for name, item in self._files.items()]
+            return str(self._location), versions, self._describe_declaration()
         # Opening a .npz file may load all of it.
         if self.file_size_bytes > _MAX_UNCHECKED_BYTES and get_suffix(self._location) != ".npz":
             check_size(self)
-        return get_suffix(self._location), hash_files(self._files)
+        return get_suffix(self._location), hash_files(self._files), self._describe_declaration()
+
+    def _describe_declaration(self) -> object:
+        """The reader of a text file takes its scale and its header from the metadata file beside it."""
+        try:
+            return read_declaration(self._location) if get_suffix(self._location) in TEXT_SUFFIXES else None
+        except InvalidInputError as error:
+            return error.kind.name
 
     def _list_files(self) -> dict[str, FileStatus]:
         """Return the files by their paths, which start with the input's own name."""

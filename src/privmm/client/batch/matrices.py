@@ -54,7 +54,7 @@ class BatchMatrices:
 
     def __init__(self, context: BatchContext) -> None:
         self._client, self._plan, self._ledger = context.client, context.plan, context.ledger
-        self._preparer = context.preparer
+        self._context, self._preparer = context, context.preparer
         self.uploaded_sizes: list[int] = []
         self._names_by_notice: dict[str, list[str]] = {}
         self._matrices: dict[Slot, Matrix] = {}
@@ -78,11 +78,13 @@ class BatchMatrices:
     def find_slots(self, product: Product) -> tuple[Slot, Slot]:
         """Raise InvalidInputError if the features cannot be opened."""
         try:
-            variant = self._preparer.get_variant(product.features)
+            features = Slot(product.features, self._context.get_feature_variant(product.features))
+            weights = Slot(product.weights, self._preparer.get_variant(product.features))
         except InvalidInputError as error:
-            raise _describe_error(product.features, error) from error
-        self._features_by_variant.setdefault(variant, product.features)
-        return Slot(product.features, variant), Slot(product.weights, variant)
+            raise product.features.describe_error(error) from error
+        for slot in (features, weights):
+            self._features_by_variant.setdefault(slot.variant, product.features)
+        return features, weights
 
     def wait_for_window(self, group_index: int) -> None:
         """Return when the other parts leave room for the group."""
@@ -97,7 +99,7 @@ class BatchMatrices:
             try:
                 matrix = item.source if isinstance(item.source, Matrix) else self._obtain_matrix(slot)
             except InvalidInputError as error:
-                self._errors[slot] = _describe_error(item, error)
+                self._errors[slot] = item.describe_error(error)
                 return
             if not self._preparer.mode.is_scaled:
                 self._ledger.record_rounding_error(item, matrix.max_rounding_error)
@@ -185,8 +187,3 @@ class BatchMatrices:
         for matrix in self._forget_matrices(item):
             if matrix is not item.source:
                 self._client.delete(matrix)
-
-
-def _describe_error(item: Input, error: InvalidInputError) -> InvalidInputError:
-    side, name = error.subject = error.subject or (item.side, item.name)
-    return error.reword(f"{side} {name!r}: {error}")

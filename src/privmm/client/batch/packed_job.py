@@ -104,7 +104,8 @@ class PackedJob(ConsumerJob):
         def select_columns(data: bytes | None, dtype: np.dtype[Any]) -> bytes | None:
             return data and np.frombuffer(data, dtype)[self._columns].tobytes()
 
-        return rows, Scales(
+        return rows, msgspec.structs.replace(
+            columns,
             exponents=select_columns(columns.exponents, EXPONENT_DTYPE),
             error_bounds=select_columns(columns.error_bounds, BOUND_DTYPE),
         )

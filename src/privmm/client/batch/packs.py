@@ -60,7 +60,8 @@ class Pack(Input):
         return _JoinedWeights(sources)
 
     def _get_version(self) -> object:
-        return [weights.key for weights in self.models], tuple(self._layout)
+        """The column names are not stored with the pack."""
+        return [(item.weights.key, item.column_names) for item in self.models.values()], tuple(self._layout)
 
 
 class _JoinedWeights(FixedWeights):
@@ -82,6 +83,7 @@ class _JoinedWeights(FixedWeights):
             row_ids=self._models[0].row_ids,
             exponents=b"".join(item.exponents for item in labels),
             error_bounds=b"".join(item.error_bounds or b"" for item in labels),
+            source_digests=frozenset(digest for item in labels for digest in item.source_digests),
         )
 
     def get_fields(self) -> dict[str, object]:
@@ -171,7 +173,9 @@ class _Packer:
                     continue
                 # Decimal inputs may be scaled or exact, by their values, so their widths must not count.
                 dtype_bits = 0 if self._preparer.mode.has_decimals else source.value_bits
-                model = SmallModel(weights, source.column_count, source.column_names)
+                model = SmallModel(
+                    weights, source.column_count, UploadSource(source).get_labels().column_names
+                )
                 models_by_dtype.setdefault(dtype_bits, []).append(model)
         return [
             Pack(members, features, layout)

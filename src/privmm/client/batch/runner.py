@@ -25,7 +25,7 @@ from privmm.client.job import Job
 from privmm.client.threads import ThreadPool, wait_for_futures
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, PrivmmError
-from privmm.protocol.api import QUEUE_FULL_MESSAGE, Consumer
+from privmm.protocol.api import QUEUE_FULL_MESSAGE, Consumer, JobInfo
 
 _UPLOAD_THREAD_COUNT = 2
 _MAX_UPLOAD_ATTEMPT_COUNT = 3
@@ -38,6 +38,10 @@ def _wait_for_all(futures: Sequence[Future[None]]) -> None:
     """Raise the first failure as soon as it occurs."""
     for future in wait_for_futures(futures):
         future.result()
+
+
+def _can_deliver(info: JobInfo) -> bool:
+    return info.state not in ("failed", "cancelled") and not info.is_delivered
 
 
 class _Turn:
@@ -64,7 +68,7 @@ class BatchRunner:
     ) -> None:
         client, plan, ledger = context.client, context.plan, context.ledger
         self._client, self._plan, self._ledger, self._matrices = client, plan, ledger, matrices
-        self._preparer, self._order_checker = context.preparer, context.order_checker
+        self._context, self._preparer = context, context.preparer
         self._budget = JobBudget()
         self._calls = ConsumerCalls(client, self._budget, plan)
         self._deliverer = Deliverer(context, self._budget, self._calls.record_return)
@@ -128,7 +132,7 @@ class BatchRunner:
         self._report_to_caller(product, delivery)
 
     def _get_job_id(self, product: Product) -> str:
-        label, key = "__".join(product.names), product.job_key
+        label, key = "__".join(product.names), self._context.get_job_key(product)
         # Several names may have the same inputs, and a long label is truncated.
         is_aliased = product.names != (product.features.name, product.weights.name)
         needs_label = is_aliased or len(label) > MAX_LABEL_LENGTH
@@ -139,31 +143,25 @@ class BatchRunner:
         jobs: dict[Product, Job] = {}
         if self._ledger.is_new:  # After a finished run, a restored backup can bring its jobs back.
             return jobs
-        products_by_id = {self._get_job_id(product): product for product in products}
+        prefix = self._ledger.name_prefix
+        found_jobs = {job.id: job for job in self._client.list_jobs() if job.id.startswith(prefix)}
         verify_key = functools.cache(lambda item, variant: item.verify_key())
-        for job in self._client.list_jobs():
-            product = products_by_id.get(job.id)
-            if product and self._can_adopt_job(job, product, verify_key):
-                jobs[product] = job
-                self._budget.add_existing()
-            elif job.id.startswith(self._ledger.name_prefix):
-                self._client.delete(job)
+        for product in products if found_jobs else ():
+            with suppress(InvalidInputError):  # The product is then treated as new, and fails as such.
+                if (job := found_jobs.get(self._get_job_id(product))) and _can_deliver(job.info):
+                    self._check_pair(product)
+                    variant = self._preparer.get_variant(product.features)  # Reads before the keys' check.
+                    for item in product.inputs:
+                        verify_key(item, variant)
+                    jobs[product] = found_jobs.pop(job.id)
+                    self._budget.add_existing()
+        for job in found_jobs.values():
+            self._client.delete(job)
         return jobs
 
-    def _can_adopt_job(self, job: Job, product: Product, verify_key: Callable[[Input, str], None]) -> bool:
-        """Its scores also depend on what this run reads: the offsets, and the column names of a pack."""
-        info, preparer = job.info, self._preparer
-        if info.state in ("failed", "cancelled") or not info.is_checked or info.is_delivered:
-            return False
-        try:
-            variant = preparer.get_variant(product.features)  # Computes the offsets.
-            for item in product.inputs:
-                verify_key(item, variant)
-        except InvalidInputError:
-            return False
-        # The other inputs decide the mode, and only one that scales every input has offsets.
-        may_be_centred = info.is_scaled and not any(item.declared_bits for item in product.inputs)
-        return preparer.mode.scales_every_input or not may_be_centred
+    def _check_pair(self, product: Product) -> None:
+        if not isinstance(product, PackedProduct):  # Its pairs were checked before they were packed.
+            self._context.order_checker.check_pair(*product.inputs)
 
     def _run_group(
         self, index: int, unsubmitted: Sequence[Product], adoption: Future[None], previous: _Turn, turn: _Turn
@@ -213,14 +211,12 @@ class BatchRunner:
             self._slots[product] = matrices.find_slots(product)
 
         def check_inputs(product: Product) -> None:
-            is_checked = isinstance(product, PackedProduct)  # Its pairs were, before they were packed.
-            if not is_checked and (columns := product.features.axis) and columns.unproven:
-                self._order_checker.check_pair(*product.inputs)  # A misread header explains any other error.
+            if (columns := product.features.axis) and columns.unproven:
+                self._check_pair(product)  # A misread header explains any other error.
             for slot in self._slots[product]:
                 if error := matrices.get_error(slot):
                     raise error.reword(str(error))
-            if not is_checked:
-                self._order_checker.check_pair(*product.inputs)
+            self._check_pair(product)
 
         products = self._select_valid(products, find_slots)
         pairs = [self._slots[product] for product in products]

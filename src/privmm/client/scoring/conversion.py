@@ -54,19 +54,26 @@ class MispredictionError(Exception):
     """The scores that were converted before their spreads were known may miss the tolerance."""
 
 
+class Centring(NamedTuple):
+    """What a product of centred features needs from the unrounded inputs of its two stored matrices."""
+
+    offsets: Offsets
+    read_inputs: Callable[[int], Generator[Inputs, None, None]]
+    """Reads the inputs again, in row blocks of the given height."""
+    read_sample: Callable[[Indexes, int], Inputs]
+    """The same for some ascending rows. The models of a cohort share the read."""
+    recomputes_any_score: bool
+    """Otherwise only those that lack the proof of a spread, and not precision."""
+
+
 class ScoreSettings(NamedTuple):
     """What the `multiply` or the batch that submitted a job knows about it."""
 
     tolerance: float | None = None
-    offsets: Offsets | None = None
     suggest_precision: Callable[[float], str | None] = lambda ratio: None
     """Returns the option that divides the error bounds by `ratio`, if one does."""
-    read_inputs: Callable[[int], Generator[Inputs, None, None]] | None = None
-    """Reads the inputs again, in row blocks of the given height. Without it, no score is recomputed."""
-    read_sample: Callable[[Indexes, int], Inputs] | None = None
-    """The same for some ascending rows. The models of a cohort share the read."""
-    recomputes_any_score: bool = False
-    """Otherwise only those that lack the proof of a spread, and not precision."""
+    create_centring: Callable[[Scales, Scales], Centring] | None = None
+    """Gets the stored scales of the features and of the weights."""
 
 
 class ScoreConverter:
@@ -80,18 +87,22 @@ class ScoreConverter:
         self._column_units = columns.get_units(column_count) * 2.0**-info.fractional_bits
         self._offsets, self._column_bounds = np.zeros((2, column_count))
         max_row_unit, is_centred = self._row_units.max(initial=0), columns.error_bounds is not None
+        self._centring: Centring | None = None
+        """Without it, no score is recomputed."""
         if columns.error_bounds is None:
             conversion_error = info.conversion_error * max_row_unit * self._column_units.max(initial=0)
             self._constant_bounds = np.full(column_count, (info.error_bound or 0.0) + conversion_error)
-        elif settings.offsets is None:
+        elif settings.create_centring is None:
             raise InvalidInputError(
                 f"job {info.id!r} has centred features, so only its own batch or multiply can give its scores"
             )
         else:
-            self._offsets, offset_bounds, parsing_bounds = settings.offsets
+            self._centring = settings.create_centring(rows, columns)
+            self._offsets, offset_bounds, parsing_bounds = self._centring.offsets
             self._column_bounds = np.frombuffer(columns.error_bounds, BOUND_DTYPE) * self._column_units
             self._constant_bounds = offset_bounds + EPSILON * np.abs(self._offsets)
             self._constant_bounds += parsing_bounds * (not rows.is_exact)
+        self._recomputes_any_score = bool(self._centring and self._centring.recomputes_any_score)
         self._max_bounds = max_row_unit * self._column_bounds + self._constant_bounds
         max_bound = min(float(self._max_bounds.max(initial=0)), np.inf if tolerance is None else tolerance)
         self.error_bound = max_bound if info.error_bound is not None or is_centred else None
@@ -110,15 +121,21 @@ class ScoreConverter:
         return bool((self._max_bounds > self._limits).any())
 
     @property
+    def max_magnitude(self) -> float:
+        """A bound on the scores that follows from the units alone."""
+        max_unit = float(self._row_units.max(initial=0)) * float(self._column_units.max(initial=0))
+        return 2.0**64 * max_unit + float(np.abs(self._offsets).max(initial=0))
+
+    @property
     def may_recompute(self) -> bool:
-        return self.may_refuse and (self.needs_spreads or self._settings.recomputes_any_score)
+        return self.may_refuse and (self.needs_spreads or self._recomputes_any_score)
 
     def predict_proof(self, first_rows: Integers) -> bool:
         """Return whether the spreads will probably prove every score, and `discard_product` is possible."""
         rows = select_evenly(len(first_rows), PREDICTION_ROW_COUNT)
         spreads = bound_spreads_quickly(self._scale_rows(first_rows[rows], rows), self._max_bounds)
         is_proven = (_PREDICTION_MARGIN * self._max_bounds <= RELATIVE_LIMIT * spreads).all()
-        return bool(is_proven) and self._settings.recomputes_any_score
+        return bool(is_proven) and self._recomputes_any_score
 
     def measure_spreads(self, blocks: Iterable[Integers]) -> Iterator[Integers]:
         """Yield `blocks`, and then set the limits. If `needs_spreads`, the product must pass through it."""
@@ -154,7 +171,7 @@ class ScoreConverter:
         """The scores are provisional until `find_refusal` has returned None."""
         rows, max_bound, may_refuse = slice(0, 0), 0.0, self.may_refuse
         height = 1 + _BLOCK_BYTES // (8 * max(1, len(self._limits)))
-        with closing(_InputCursor(self._settings, self._height, self._row_units[:, 0])) as cursor:
+        with closing(_InputCursor(self._centring, self._height, self._row_units[:, 0])) as cursor:
             for block in regroup_rows(blocks, self._height) if may_refuse else _split_blocks(blocks, height):
                 rows = slice(rows.stop, rows.stop + len(block))
                 scores = self._scale_rows(block, rows)
@@ -171,7 +188,7 @@ class ScoreConverter:
         if not self._check.max_ratio:
             return None
         is_curable = (
-            not self._settings.recomputes_any_score
+            not self._recomputes_any_score
             and (self._constant_bounds <= self._apparent_limits / 2).all()
             and (not self.needs_spreads or self._check.max_ratio <= _MAX_RELIABLE_RATIO)
         )
@@ -198,8 +215,8 @@ class ScoreConverter:
         columns = np.flatnonzero(
             (self._max_bounds > self._limits) & (self._limits <= self._apparent_limits / 2)
         )
-        if len(columns) and self._settings.read_sample:
-            spreads = recompute_spreads(self._settings.read_sample(self._sample_rows, self._height), columns)
+        if len(columns) and self._centring:
+            spreads = recompute_spreads(self._centring.read_sample(self._sample_rows, self._height), columns)
             self._limits[columns] = np.maximum(self._limits[columns], RELATIVE_LIMIT * spreads)
 
     def _check_scores(self, cursor: "_InputCursor", rows: slice, integers: Integers, scores: Floats) -> float:
@@ -215,8 +232,8 @@ class ScoreConverter:
         if self._may_recompute_spreads and is_unproven.any():
             self._recompute_spreads()
             is_unproven = self._find_unproven(scores, bounds)
-        is_selected = is_unproven & (self._settings.read_inputs is not None)
-        if not self._settings.recomputes_any_score:
+        is_selected = is_unproven & (self._centring is not None)
+        if not self._recomputes_any_score:
             is_selected &= self.needs_spreads & ((bounds <= self._apparent_limits) | (integers == 0))
         if is_selected.any():
             # A tight absolute tolerance would have every score summed in fractions.
@@ -242,9 +259,9 @@ class _InputCursor:
     cost one more read of a cohort, and not one for each model.
     """
 
-    def __init__(self, settings: ScoreSettings, height: int, row_units: Floats) -> None:
-        self._blocks = settings.read_inputs(height) if settings.read_inputs else None
-        self._read_sample, self._height, self._row_units = settings.read_sample, height, row_units
+    def __init__(self, centring: Centring | None, height: int, row_units: Floats) -> None:
+        self._blocks = centring.read_inputs(height) if centring else None
+        self._centring, self._height, self._row_units = centring, height, row_units
         self._row_count = 0
 
     @cached_property
@@ -253,7 +270,7 @@ class _InputCursor:
 
     @cached_property
     def _coarse_inputs(self) -> Inputs | None:
-        return self._read_sample and self._read_sample(self._coarse_rows, self._height)
+        return self._centring.read_sample(self._coarse_rows, self._height) if self._centring else None
 
     def read_rows(self, rows: slice, is_selected: NDArray[np.bool_]) -> Inputs:
         """A row without a selected score may hold anything."""

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from privmm.chunks.labels import Axis, Refusals, decode_feature_axis, decode_weight_axis
 from privmm.chunks.manifests import Matrix, choose_chunk_shape
+from privmm.chunks.scales import Scales
 from privmm.client.connection import Connection
 from privmm.client.formats import Location, MatrixSource, open_source, parse_location
 from privmm.client.formats.source import READ_SIZE_BYTES
@@ -76,6 +77,17 @@ class Factor:
                 return int(self.source.shape[0])
         return cast(int | None, row_count)
 
+    @property
+    def source_digest(self) -> bytes:
+        """Identifies the labels and the float64 values. Valid after a complete pass with `as_float`."""
+        fields = [self._first_observations[aspect] for aspect in ("columns", "row IDs", "float64 values")]
+        return xxhash.xxh3_128_digest(msgspec.msgpack.encode(fields))
+
+    def check_stored_source(self, stored: Scales) -> None:
+        """Raise unless the matrix, which another run may have uploaded, is from what this run read."""
+        if self.source_digest not in stored.source_digests:
+            raise _create_change_error(self.side, "values or order")
+
     def load_source(self) -> Any:
         source = self._cache.get("stream") or (self.source() if callable(self.source) else self.source)
         return self._cache.setdefault("stream", SpooledStream(source)) if is_stream(source) else source
@@ -98,11 +110,16 @@ class Factor:
 
     @contextlib.contextmanager
     def _attribute_errors(self) -> Iterator[None]:
-        """A read of one side may read the other, so the innermost input is at fault."""
+        """A read of one side may read the other, so the innermost input is at fault.
+
+        Many checks and choices go on without an input that they cannot read, so no later read may succeed.
+        """
         try:
             yield
         except InvalidInputError as error:
             error.subject = error.subject or (self.side, self.name)
+            if error.kind is FailureKind.UNREADABLE or error.kind.is_transient:
+                self.read_error = self.read_error or error.reword(str(error))
             raise
 
     def _open_checked(self, as_float: bool) -> MatrixSource:
@@ -186,12 +203,16 @@ class Factor:
     def _compare_reads(self, aspect: str, observation: object) -> None:
         if self._first_observations.setdefault(aspect, observation) != observation:
             self.check_unchanged()
-            self.read_error = InvalidInputError(
-                f"the {self.side} changed while they were read: two reads differ in their {aspect}. "
-                "Wait for their writer, or pass a source that gives the same matrix each time",
-                kind=FailureKind.CHANGED_INPUT,
-            )
+            self.read_error = _create_change_error(self.side, aspect)
             raise self.read_error.reword(str(self.read_error))
+
+
+def _create_change_error(side: str, aspect: str) -> InvalidInputError:
+    return InvalidInputError(
+        f"the {side} changed while they were read: two reads differ in their {aspect}. "
+        "Wait for their writer, or pass a source that gives the same matrix each time",
+        kind=FailureKind.CHANGED_INPUT,
+    )
 
 
 def _hash_labels(labels: list[str] | None) -> bytes:

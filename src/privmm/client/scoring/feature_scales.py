@@ -48,21 +48,21 @@ class CohortProfile(NamedTuple):
     """The largest deviation that is no outlier, or 0 for a constant feature."""
 
 
-def compute_offsets(profiles: Sequence[CohortProfile], weights: Floats, is_exact: bool) -> list[Offsets]:
-    """`is_exact` says whether float64 holds the weights exactly."""
-    if not profiles:
-        return []
-    centres, magnitudes = np.array([profile.centres for profile in profiles]), np.abs(weights)
+def compute_offsets(centres: Floats, weights: Floats, is_exact: bool) -> Floats:
+    """Return the fields of Offsets for each row of `centres`.
+
+    `is_exact` says whether float64 holds the weights exactly.
+    """
     # Unlike `@`, einsum wakes no BLAS threads, which would spin between the bands of a model.
     values = np.einsum("ij,jk->ik", centres, weights)
-    term_sums = np.einsum("ij,jk->ik", np.abs(centres), magnitudes)
+    term_sums = np.einsum("ij,jk->ik", np.abs(centres), np.abs(weights))
     errors = (len(weights) + 2) * EPSILON * term_sums
     for row, column in np.argwhere(errors > RELATIVE_LIMIT**2 * np.abs(values)):  # The terms cancel.
         terms = zip(centres[row].tolist(), weights[:, column].tolist(), strict=True)
         values[row, column] = sum(Fraction(centre) * Fraction(weight) for centre, weight in terms if weight)
         errors[row, column] = EPSILON * abs(values[row, column])
     parsing_bounds = 2 * EPSILON * term_sums
-    return list(map(Offsets, values, errors + parsing_bounds * (not is_exact), parsing_bounds * is_exact))
+    return np.stack([values, errors + parsing_bounds * (not is_exact), parsing_bounds * is_exact], axis=1)
 
 
 def create_profile(rows: Floats) -> CohortProfile:

@@ -59,6 +59,11 @@ class OutputOptions:
     def changes_values(self) -> bool:
         return self.link is not None or self.output_dtype == "float32"
 
+    def may_refuse(self, max_magnitude: float, tolerance: float | None) -> bool:
+        """Return whether `ScoreTransform.find_refusal` may refuse scores of up to `max_magnitude`."""
+        may_overflow = not self.link and max_magnitude > float(_FLOAT32.max)
+        return self.changes_values and (may_overflow or tolerance not in (None, np.inf))
+
     def list_output_settings(self) -> list[object]:
         """Return what an output depends on beside its scores. With the defaults it is empty."""
         return [self.link, self.float_dtype.name, self.top_k] if self.changes_values or self.top_k else []

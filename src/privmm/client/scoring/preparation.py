@@ -18,10 +18,11 @@ import numpy as np
 
 from privmm.chunks.labels import Axis
 from privmm.chunks.manifests import Matrix
+from privmm.chunks.scales import CENTRE_DTYPE, Scales
 from privmm.client.connection import Connection
 from privmm.client.formats.spools import Spool
 from privmm.client.job import Job
-from privmm.client.scoring.conversion import ScoreSettings
+from privmm.client.scoring.conversion import Centring, ScoreSettings
 from privmm.client.scoring.factors import Factor, read_values
 from privmm.client.scoring.feature_scales import CohortProfile
 from privmm.client.scoring.layouts import Layout, share_layouts
@@ -34,6 +35,7 @@ from privmm.client.scoring.shared_scales import (
     SharedScales,
     choose_scales,
     clear_intercept,
+    read_offsets,
     read_profile,
 )
 from privmm.client.scoring.sources import (
@@ -50,6 +52,10 @@ from privmm.tolerance import Floats, Indexes
 _MAX_CACHED_WEIGHT_BYTES = 256 << 20
 
 ResultT = TypeVar("ResultT")
+
+
+def _hash_fields(fields: list[Any]) -> str:
+    return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:12]
 
 
 class Preparer:
@@ -86,38 +92,41 @@ class Preparer:
     def _changes_values(self) -> bool:
         return self._scoring.changes_model or self.mode.is_scaled
 
-    def get_variant(self, features: Factor) -> str:
-        """Return a key that is equal for features that can share their weights' matrices."""
+    def get_preparation_key(self, features: Factor) -> str:
+        """Return a key of what the call's options and other inputs decide about the products of `features`.
+
+        It omits what a job stores itself: the centres and the scales. So workers learn nothing of those.
+        """
         if not self.is_active:
             return ""
-        layout = self.get_layout(features)
+        layout, mode = self.get_layout(features), self.mode
 
-        def compute_variant() -> str:
-            scale_id = compute_scale_id(self._get_factors(layout))
-            fields = [layout, scale_id, self.mode.is_scaled, self._scoring.describe_model()]
+        def compute_key() -> str:
+            limits = mode.is_scaled and mode.get_integer_range(self._count_inner(layout))
+            fields = [layout, limits, mode.scales_every_input, self._scoring.describe_model()]
             if (used_columns := features.used_columns) is not None:  # The stored features are 0 elsewhere.
                 fields.append([name for name in layout.column_names or () if name not in used_columns])
-            return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:12]
+            return _hash_fields(fields)
 
-        return self._memoize(("variant", layout), compute_variant)
+        return self._memoize(("preparation key", layout), compute_key)
+
+    def get_variant(self, features: Factor) -> str:
+        """Return a key that is equal for features that can share their weights' matrices."""
+        if not (key := self.get_preparation_key(features)):
+            return ""
+        layout = self.get_layout(features)
+        return self._memoize(
+            ("variant", key), lambda: _hash_fields([key, compute_scale_id(self._get_factors(layout))])
+        )
 
     def prepare_job(self, job: Job, features: Factor, weights: Factor) -> None:
         """Give `job` what the conversion of its product to scores needs."""
-        scoring, suggest_precision = (
-            self._scoring,
+        create_centring = functools.partial(self._create_centring, features, weights, job.shape[0])
+        job.score_settings = ScoreSettings(
+            self._scoring.tolerance,
             functools.partial(self.mode.suggest_precision, job.info.shape[1]),
+            create_centring if self.mode.scales_every_input else None,
         )
-        job.score_settings = ScoreSettings(scoring.tolerance, suggest_precision=suggest_precision)
-        if self.mode.scales_every_input:
-            scales = self._get_scales(self.get_layout(features))
-            # A user who saves primes must not move the whole product to the client unawares.
-            is_default = scoring.tolerance is None and scoring.precision_bits >= DEFAULT_PRECISION_BITS
-            job.score_settings = job.score_settings._replace(
-                offsets=scales.offsets.get((features, weights)),
-                read_inputs=functools.partial(self._read_inputs, features, weights, job.shape[0]),
-                read_sample=functools.partial(self._read_sample, features, weights, job.shape[0]),
-                recomputes_any_score=is_default or features in scales.disputed_cohorts,
-            )
 
     @contextlib.contextmanager
     def open_input(self, factor: Factor, features: Factor) -> Iterator[UploadSource]:
@@ -141,7 +150,9 @@ class Preparer:
         if self._is_scaled(weights):
             bands = bands if factors is None else (clear_intercept(band, self._scoring) for band in bands)
             limits = self.mode.get_integer_range(row_count)
-            prepared: FixedWeights = ScaledWeights(source, row_count, bands, factors, limits, spool)
+            prepared: FixedWeights = ScaledWeights(
+                source, row_count, bands, factors, limits, spool, weights.source_digest
+            )
         else:
             prepared = FixedWeights(source, row_count, [[spool.store_array(band)] for band in bands])
             min_value_bits = self.mode.get_min_value_bits(weights, source.column_count)
@@ -160,9 +171,10 @@ class Preparer:
             if not self.is_active:
                 yield UploadSource(source)
             elif is_scaled:
-                inner_count = self.get_layout(features).column_count + (intercept is not None)
-                limits = self.mode.get_integer_range(inner_count)
-                yield ScaledFeatures(source, features, intercept, centres, factors, limits)
+                layout = self.get_layout(features)
+                limits = self.mode.get_integer_range(self._count_inner(layout))
+                is_disputed = factors is not None and features in self._get_scales(layout).disputed_cohorts
+                yield ScaledFeatures(source, features, intercept, centres, factors, limits, is_disputed)
             else:
                 yield FixedFeatures(source, features, intercept)
 
@@ -264,23 +276,39 @@ class Preparer:
     def _get_profile(self, features: Factor) -> CohortProfile:
         return self._memoize(("profile", features), lambda: read_profile(features, self._scoring.intercept))
 
-    def _read_inputs(
-        self, features: Factor, weights: Factor, row_count: int, height: int
-    ) -> Generator[Inputs]:
-        aligned = self.read_weights(weights, self.get_layout(features))
-        weights.check_unchanged()
-        for block, exactness in self._cohort_cache.iterate_blocks(
-            features, (row_count, aligned.shape[0]), height
-        ):
-            yield Inputs(block, aligned, exactness)
+    def _create_centring(
+        self, features: Factor, weights: Factor, row_count: int, rows: Scales, columns: Scales
+    ) -> Centring:
+        """Another run or part may have uploaded either matrix, so only the stored centres count."""
+        layout, scoring, cache = self.get_layout(features), self._scoring, self._cohort_cache
+        assert rows.centres is not None
 
-    def _read_sample(
-        self, features: Factor, weights: Factor, row_count: int, rows: Indexes, height: int
-    ) -> Inputs:
-        aligned = self.read_weights(weights, self.get_layout(features))
-        weights.check_unchanged()
-        sample, exactness = self._cohort_cache.get_sample(features, rows, row_count, height)
-        return Inputs(sample, aligned, exactness)
+        def read_model() -> AlignedWeights:
+            aligned = self.read_weights(weights, layout)
+            weights.check_unchanged()
+            return aligned
+
+        def read_inputs(height: int) -> Generator[Inputs]:
+            aligned = read_model()
+            for block, exactness in cache.iterate_blocks(features, (row_count, aligned.shape[0]), height):
+                yield Inputs(block, aligned, exactness)
+            features.check_stored_source(rows)
+
+        def read_sample(indexes: Indexes, height: int) -> Inputs:
+            aligned = read_model()
+            sample, exactness = cache.get_sample(features, indexes, row_count, height)
+            features.check_stored_source(rows)
+            return Inputs(sample, aligned, exactness)
+
+        if (offsets := self._get_scales(layout).offsets.get((rows.centres, weights))) is None:
+            [offsets] = read_offsets(np.frombuffer(rows.centres, CENTRE_DTYPE)[None], read_model())
+        weights.check_stored_source(columns)
+        # A user who saves primes must not move the whole product to the client unawares.
+        is_default = scoring.tolerance is None and scoring.precision_bits >= DEFAULT_PRECISION_BITS
+        return Centring(offsets, read_inputs, read_sample, is_default or rows.is_disputed)
+
+    def _count_inner(self, layout: Layout) -> int:
+        return layout.column_count + (self._scoring.intercept is not None)
 
     def _get_factors(self, layout: Layout) -> Floats | None:
         """Return None if the features keep their units."""
@@ -300,7 +328,7 @@ class Preparer:
                 with contextlib.suppress(InvalidInputError):
                     if self.get_layout(features) is layout:
                         cohorts[features] = self._get_profile(features)
-            inner_count = layout.column_count + (self._scoring.intercept is not None)
+            inner_count = self._count_inner(layout)
             return choose_scales(self._scoring, inner_count, cohorts, len(self._weights), read_models)
 
         return self._memoize(("scales", layout), read_scales)

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from privmm.chunks.scales import CENTRE_DTYPE
 from privmm.client.scoring.factors import Factor
 from privmm.client.scoring.feature_scales import (
     CohortProfile,
@@ -27,8 +28,8 @@ _SAMPLE_ENTRY_COUNT = 1 << 22
 
 class SharedScales(NamedTuple):
     factors: Floats
-    offsets: dict[tuple[Factor, Factor], Offsets]
-    """By features and weights."""
+    offsets: dict[tuple[bytes, Factor], Offsets]
+    """By the bytes of the centres, and by the weights. It saves reading each model once for each cohort."""
     disputed_cohorts: set[Factor]
     """Those for which other cohorts have set unsuitable factors."""
 
@@ -46,6 +47,13 @@ def clear_intercept(weights: Floats, scoring: ScoringOptions) -> Floats:
     return weights if scoring.intercept is None else np.pad(weights[:-1], ((0, 1), (0, 0)))
 
 
+def read_offsets(centres: Floats, weights: AlignedWeights) -> list[Offsets]:
+    """Return those of each row of `centres`."""
+    is_exact = not weights.source.max_rounding_error
+    parts = [compute_offsets(centres, band, is_exact) for _, band in weights.iterate_bands()]
+    return [Offsets(*fields) for fields in np.concatenate([np.empty((len(centres), 3, 0)), *parts], axis=2)]
+
+
 def choose_scales(
     scoring: ScoringOptions,
     inner_count: int,
@@ -54,16 +62,15 @@ def choose_scales(
     read_models: Callable[[], Iterable[tuple[Factor, AlignedWeights]]],
 ) -> SharedScales:
     """Read the models twice, or once for a single cohort."""
-    profiles, offsets = list(cohorts.values()), dict[tuple[Factor, Factor], Offsets]()
+    profiles, offsets = list(cohorts.values()), dict[tuple[bytes, Factor], Offsets]()
+    centres = np.reshape([profile.centres for profile in profiles], (len(profiles), inner_count))
+    centre_keys = [row.astype(CENTRE_DTYPE).tobytes() for row in centres]
 
     def read_weights() -> Iterator[Floats]:
         for factor, weights in read_models():
-            is_exact, parts = not weights.source.max_rounding_error, [np.empty((len(profiles), 3, 0))]
-            for _, band in weights.iterate_bands():
-                parts.append(np.reshape(compute_offsets(profiles, band, is_exact), (-1, 3, band.shape[1])))
-                yield clear_intercept(band, scoring)
-            for features, fields in zip(cohorts, np.concatenate(parts, axis=2), strict=True):
-                offsets[features, factor] = Offsets(*fields)
+            for key, item in zip(centre_keys, read_offsets(centres, weights), strict=True):
+                offsets[key, factor] = item
+            yield from (clear_intercept(band, scoring) for _, band in weights.iterate_bands())
 
     # Workers can decode a public input, so its scales must not depend on the private one.
     are_features_public = scoring.features_options["public"]

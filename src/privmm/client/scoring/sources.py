@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.chunks.labels import Labels, Refusals
-from privmm.chunks.scales import BOUND_DTYPE
+from privmm.chunks.scales import BOUND_DTYPE, CENTRE_DTYPE
 from privmm.client.formats import MatrixSource
 from privmm.client.formats.bands import Band, assemble_rows
 from privmm.client.formats.source import regroup_rows
@@ -32,6 +32,9 @@ class ScaledLabels(Labels, frozen=True, kw_only=True):
     exponents: bytes
     error_bounds: bytes | None = None
     is_exact: bool = False
+    centres: bytes | None = None
+    is_disputed: bool = False
+    source_digests: frozenset[bytes]
 
 
 def compute_scale_id(factors: Floats | None) -> str:
@@ -108,8 +111,10 @@ class ScaledFeatures(FixedFeatures):
         centres: Floats | None,
         factors: Floats | None,
         limits: IntegerRange,
+        is_disputed: bool,
     ) -> None:
         super().__init__(source, features, intercept)
+        self._features, self._is_disputed = features, is_disputed
         self.value_bits = limits.value_bits
         self._centres, self._factors, self._limits = centres, factors, limits
         self._exponents = bytearray()
@@ -125,6 +130,9 @@ class ScaledFeatures(FixedFeatures):
             **msgspec.structs.asdict(super().get_labels()),
             exponents=bytes(self._exponents),
             is_exact=not self.source.max_rounding_error,
+            centres=None if self._centres is None else self._centres.astype(CENTRE_DTYPE).tobytes(),
+            is_disputed=self._is_disputed,
+            source_digests=frozenset([self._features.source_digest]),
         )
 
     def get_fields(self) -> dict[str, Any]:
@@ -177,9 +185,10 @@ class ScaledWeights(FixedWeights):
         factors: Floats | None,
         limits: IntegerRange,
         spool: Spool,
+        source_digest: bytes,
     ) -> None:
         super().__init__(source, row_count, [])
-        self.value_bits = limits.value_bits
+        self.value_bits, self._source_digest = limits.value_bits, source_digest
         self._exponents, error_bounds, is_rounded = b"", b"", False
         divisors = np.ones(row_count) if factors is None else factors
         for values in bands:
@@ -203,6 +212,7 @@ class ScaledWeights(FixedWeights):
             **msgspec.structs.asdict(super().get_labels()),
             exponents=self._exponents,
             error_bounds=self._error_bounds,
+            source_digests=frozenset([self._source_digest]),
         )
 
     def get_fields(self) -> dict[str, Any]:
