@@ -92,7 +92,14 @@ class Node:
         coordinators = self.catalog.get_all(CoordinatorRecord)
         self.catalog.subscribe(lambda *_: replicator.set_coordinators(list(coordinators.values())))
         membership = Membership(msgspec.structs.replace(self.config, etcd=None), self.catalog)
-        self.context = Context(self.config, self.catalog, membership, replicator, Telemetry)
+        self.context = Context(
+            self.config,
+            self.catalog,
+            membership,
+            replicator,
+            Telemetry,
+            save_checkpoint=self.preserver.save_checkpoint,
+        )
 
         @web.middleware
         async def wait_for_resume(request, handler):
@@ -107,6 +114,7 @@ class Node:
 
         async def list_copies(request):
             query = msgspec.json.decode(await request.read(), type=CopyQuery)
+            await self.preserver.save_checkpoint(query.checkpoint_revision)
             return web.json_response(await list_local_copies(replicator, query))
 
         api = web.Application(middlewares=[wait_for_resume])

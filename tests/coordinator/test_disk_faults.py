@@ -25,6 +25,7 @@ from tests.coordinator.test_maintenance import (
     start_upload,
     wait_for_copies,
     write_chunks,
+    write_obsolete_chunk,
 )
 
 
@@ -158,10 +159,14 @@ async def test_write_is_confirmed_only_after_its_file_and_its_name_are_synced(tm
                 assert entry.name in synced_names[entry.parent.stat().st_ino]
 
 
+def has_saved_checkpoint(cluster, node):
+    return node.preserver._saved.current == cluster.store.get_checkpoint()
+
+
 async def restart_on_store(cluster, directory):
     """Start the coordinator on the SQLite file in `directory`, and return once it has collected a file."""
     [node] = cluster.nodes
-    await wait_until_async(lambda: node.preserver._saved_checkpoint == cluster.store.get_checkpoint())
+    await wait_until_async(lambda: has_saved_checkpoint(cluster, node))
     await node.stop()
     await cluster.catalog.close()
     await cluster.store.close()
@@ -170,7 +175,7 @@ async def restart_on_store(cluster, directory):
     cluster.catalog = Catalog(cluster.store)
     await cluster.catalog.start()
     await node.start(with_maintenance=False)
-    await write_chunks(cluster, "orphan")
+    await write_obsolete_chunk(cluster, "orphan")
     node.start_maintenance()
     await wait_until_async(lambda: "orphan" not in list_owners(cluster))
 
@@ -185,10 +190,8 @@ async def test_start_on_another_store_deletes_no_chunk(tmp_path, store):
             await cluster.store._run_in_thread(lambda path=path: shutil.copy(path, other_directory))
         await create_matrix(cluster)
         if store == "empty after an upgrade":
-            await wait_until_async(lambda: node.preserver._saved_checkpoint == cluster.store.get_checkpoint())
-            node.preserver._write_files = lambda checkpoint, _: setattr(
-                node.preserver, "_saved_checkpoint", checkpoint
-            )
+            await wait_until_async(lambda: has_saved_checkpoint(cluster, node))
+            node.preserver._write_files = lambda state, _: setattr(node.preserver, "_saved", state)
             shutil.rmtree(node.chunk_directory / "state")
         for _ in range(2):
             await restart_on_store(cluster, other_directory)
@@ -209,7 +212,7 @@ async def test_upgrade_preserves_nothing_if_the_store_knows_the_coordinator(tmp_
         [node] = cluster.nodes
         await start_upload(cluster, "abandoned")
         await wait_until_async(lambda: cluster.catalog.get(InventoryRecord, node.name))
-        await wait_until_async(lambda: node.preserver._saved_checkpoint == cluster.store.get_checkpoint())
+        await wait_until_async(lambda: has_saved_checkpoint(cluster, node))
         await node.stop()
         (node.chunk_directory / "state" / "checkpoint.json").unlink()
         await node.start()
@@ -217,13 +220,17 @@ async def test_upgrade_preserves_nothing_if_the_store_knows_the_coordinator(tmp_
         await wait_until_async(lambda: not list_owners(cluster))
 
 
-async def test_empty_mount_point_releases_no_chunk_and_gets_a_checkpoint(tmp_path):
+async def test_empty_mount_point_releases_no_chunk_and_is_a_failed_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(repair_inventory, "PROBE_INTERVAL_S", 0.1)
     async with ChunkCluster(tmp_path, 1, with_maintenance=True) as cluster:
         chunks, [node] = await create_matrix(cluster), cluster.nodes
         await restart_on_store(cluster, tmp_path / "empty")
         node.chunk_directory.rename(tmp_path / "unmounted")
         node.chunk_directory.mkdir()
-        await wait_until_async((node.chunk_directory / "state" / "checkpoint.json").exists)
+        await wait_until_async(lambda: getattr(cluster.catalog.get(InventoryRecord, "c0"), "disk_error", ""))
+        with pytest.raises(OSError, match="has changed"):
+            await node.preserver.save_state()
+        assert not os.listdir(node.chunk_directory)
         assert node.preserver.chunk_ids == {chunk.id for chunk in chunks}
 
 

@@ -95,6 +95,12 @@ async def write_chunks(cluster, owner_id):
     return await cluster.nodes[0].replicator.write_matrix(owner_id, np.ones((1, 1), int), 0, 0, 1)
 
 
+async def write_obsolete_chunk(cluster, owner_id):
+    """Write a chunk of an upload that has been aborted."""
+    await cluster.write_record(UploadRecord, owner_id, None)
+    return await write_chunks(cluster, owner_id)
+
+
 async def write_block(cluster, plan_id):
     chunk_id = create_chunk_id("run", plan_id)
     await cluster.nodes[0].replicator.write_frame(chunk_id, encode_frame(np.ones((1, 1), int), 8, chunk_id))
@@ -326,7 +332,7 @@ async def test_uncommitted_block_of_a_stopped_plan_is_deleted_before_its_job_end
     current_id = await write_block(cluster, "second")
     for node in cluster.nodes:
         await node.context.catalog.synchronize()
-        collector = Collector(node.context)
+        collector = Collector(node.context, node.preserver)
         for _ in range(2):  # The first call finds the orphans.
             await collector.delete_files()
     assert {name for node in cluster.nodes for name in node.list_files()} == {current_id}
@@ -335,7 +341,10 @@ async def test_uncommitted_block_of_a_stopped_plan_is_deleted_before_its_job_end
 async def test_slow_listing_does_not_delay_the_next_sweep(tmp_path, monkeypatch):
     async with ChunkCluster(tmp_path, 2) as cluster:
         node, clock = cluster.nodes[0], Mock(return_value=100.0)
-        collector, list_chunks = Collector(node.context), node.context.chunks.store.list_chunks
+        collector, list_chunks = (
+            Collector(node.context, node.preserver),
+            node.context.chunks.store.list_chunks,
+        )
 
         async def list_chunks_slowly():
             clock.return_value += 1
@@ -366,10 +375,10 @@ async def test_stale_mirror_deletes_nothing_that_is_protected(tmp_path):
 
         catalog = Catalog(DelayedStore())
         await catalog.start()
-        collector = Collector(type(node.context)(**vars(node.context) | {"catalog": catalog}))
+        collector = Collector(type(node.context)(**vars(node.context) | {"catalog": catalog}), node.preserver)
         await create_matrix(cluster)
         await start_upload(cluster, "active")
-        await write_chunks(cluster, "orphan")
+        await write_obsolete_chunk(cluster, "orphan")
         files = node.list_files()
         await collector.delete_files()
         deletion = asyncio.create_task(collector.delete_files())
@@ -386,6 +395,7 @@ async def test_copy_that_a_repair_has_not_committed_is_kept(tmp_path):
         chunk = (await create_matrix(cluster))[0]
         node = next(node for node in cluster.nodes if node.name not in chunk.holders)
         await node.replicator.write_local_copy(chunk.id, await node.replicator.read_frame(chunk))
+        await cluster.write_record(UploadRecord, "orphan", None)
         await node.replicator.write_matrix("orphan", np.ones((1, 1), int), 0, 0, 1)
         (cluster.get_node(chunk.holders[0]).chunk_directory / chunk.id).unlink()
         node.start_maintenance()
@@ -445,8 +455,8 @@ async def test_successive_wipes_under_load_lose_nothing(cluster):
 async def test_collector_keeps_files_if_a_hold_starts_while_it_synchronizes(tmp_path):
     async with ChunkCluster(tmp_path, 1) as cluster:
         node = cluster.nodes[0]
-        collector, synchronize = Collector(node.context), node.catalog.synchronize
-        await write_chunks(cluster, "orphan")
+        collector, synchronize = Collector(node.context, node.preserver), node.catalog.synchronize
+        await write_obsolete_chunk(cluster, "orphan")
         await collector.delete_files()
 
         async def synchronize_after_hold():
@@ -469,9 +479,9 @@ async def test_collector_keeps_files_if_a_hold_starts_while_it_synchronizes(tmp_
 async def test_deletion_in_progress_keeps_a_file_that_a_restore_has_written_again(tmp_path):
     async with ChunkCluster(tmp_path, 1) as cluster:
         node = cluster.nodes[0]
-        collector, delete = Collector(node.context), node.replicator.store.delete
-        [restored] = await write_chunks(cluster, "restored")
-        await write_chunks(cluster, "orphan")
+        collector, delete = Collector(node.context, node.preserver), node.replicator.store.delete
+        [restored] = await write_obsolete_chunk(cluster, "restored")
+        await write_obsolete_chunk(cluster, "orphan")
         frame = await node.replicator.read_frame(restored)
         await collector.delete_files()
 
@@ -489,8 +499,10 @@ async def test_deletion_in_progress_keeps_a_result_that_a_restore_has_stored_aga
         node = cluster.nodes[0]
         result = ResultRecord(run_id="run", rows=(0, 1), columns=(0, 1), chunks=(), counters=Counters())
         await cluster.write_record(ResultRecord, "run/0-0", result)
+        await write_job(cluster, "run", "succeeded")
+        await cluster.write_record(JobRecord, "job-run", None)
         await node.catalog.synchronize()
-        collector, transact = Collector(node.context), node.catalog.transact
+        collector, transact = Collector(node.context, node.preserver), node.catalog.transact
 
         async def transact_after_restore(expected, writes):
             await cluster.write_record(ResultRecord, "run/0-0", result)

@@ -38,7 +38,8 @@ async def trim_chunk(node, chunk, preserved_ids=()):
     await node.catalog.synchronize()
     inventory = Repairer(node.context).inventory
     inventory.unheld_ids.add(chunk.id)
-    await Trimmer(node.context, inventory, preserved_ids).delete_surplus_copies()
+    node.preserver.chunk_ids.update(preserved_ids)
+    await Trimmer(node.context, inventory, node.preserver).delete_surplus_copies()
 
 
 async def fail_disk_probe(node):
@@ -100,7 +101,7 @@ async def test_read_only_disk_takes_no_chunk_back(tmp_path):
         inventory = await fail_disk_probe(node)
         inventory.unheld_ids.update(chunk.id for chunk in chunks)
         assert node.list_files()
-        await Trimmer(node.context, inventory).delete_surplus_copies()
+        await Trimmer(node.context, inventory, node.preserver).delete_surplus_copies()
         assert {chunk.holders for chunk in node.catalog.get(MatrixRecord, "m").chunks} == {("c0", "c1")}
 
 
@@ -135,7 +136,7 @@ async def test_two_copies_remain_under_arbitrary_holder_lists(tmp_path, seed):
         async def trim_with_own_view(node):
             others = [item.name for item in cluster.nodes if item is not node]
             view = msgspec.structs.replace(chunk, holders=tuple(generator.sample(others, 2)))
-            trimmer = Trimmer(node.context, Repairer(node.context).inventory)
+            trimmer = Trimmer(node.context, Repairer(node.context).inventory, node.preserver)
             trimmer._get_surplus_chunk = lambda _: view
             await asyncio.sleep(generator.choice([0, 0, 0.002, 0.01]))
             await trimmer._delete_copies(await node.replicator.store.get_versions([chunk.id]))

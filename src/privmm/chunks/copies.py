@@ -52,6 +52,8 @@ class CopyQuery(Request, frozen=True):
     """Omit the copies that have failed a read, until they are repaired."""
     verify_on: str = ""
     """The name of the queried coordinator. It then reads `chunk_ids`, and reports only verified copies."""
+    checkpoint_revision: int = 0
+    """Answer only once the disk's checkpoint includes this revision."""
 
 
 async def list_local_copies(replicator: ChunkReplicator, query: CopyQuery) -> dict[str, int]:
@@ -65,6 +67,15 @@ async def list_local_copies(replicator: ChunkReplicator, query: CopyQuery) -> di
     owned_ids = [chunk_id for chunk_id in listed_ids if get_owner_id(chunk_id) in owner_ids]
     omitted_ids = store.missing_ids if query.omits_damaged else set()
     return await store.get_sizes({*query.chunk_ids, *owned_ids} - omitted_ids)
+
+
+async def query_copies(
+    replicator: ChunkReplicator, peer: CoordinatorRecord, query: CopyQuery
+) -> dict[str, int]:
+    url = URL.build(scheme="https", host=peer.endpoint.host, port=peer.endpoint.port, path=COPIES_PATH)
+    async with replicator.session.post(url, data=msgspec.json.encode(query)) as response:
+        response.raise_for_status()
+        return msgspec.json.decode(await response.read(), type=dict[str, int])
 
 
 async def request_repair(
@@ -134,11 +145,8 @@ class _Survey:
             self._add_answer(self._replicator.name, await list_local_copies(self._replicator, query))
 
     async def _query_peer(self, peer: CoordinatorRecord, query: CopyQuery) -> None:
-        url = URL.build(scheme="https", host=peer.endpoint.host, port=peer.endpoint.port, path=COPIES_PATH)
         with contextlib.suppress(aiohttp.ClientError, OSError):
-            async with self._replicator.session.post(url, data=msgspec.json.encode(query)) as response:
-                response.raise_for_status()
-                self._add_answer(peer.name, msgspec.json.decode(await response.read(), type=dict[str, int]))
+            self._add_answer(peer.name, await query_copies(self._replicator, peer, query))
 
     def _add_answer(self, name: str, sizes: dict[str, int]) -> None:
         self.answered_names.add(name)
@@ -172,11 +180,11 @@ async def confirm_copies(context: MaintenanceContext, chunks: Sequence[Chunk]) -
     return await map_concurrently(restore_copies, list(map(find_holders, chunks)), CONCURRENT_REPAIR_COUNT)
 
 
-async def verify_holders(context: MaintenanceContext, chunks: Sequence[Chunk]) -> list[str]:
-    """Return the IDs of the `chunks` whose holders are all other coordinators with a verified copy."""
+async def verify_holders(context: MaintenanceContext, chunks: Sequence[Chunk]) -> dict[str, tuple[str, ...]]:
+    """Return, by chunk ID, the holders of those `chunks` whose every holder has verified its copy."""
     survey = _Survey(context)
     await survey.collect_verifications(chunks)
-    return [chunk.id for chunk in chunks if set(survey.list_confirmed_holders(chunk)) == set(chunk.holders)]
+    return {c.id: c.holders for c in chunks if set(survey.list_confirmed_holders(c)) == set(c.holders)}
 
 
 async def has_lost_chunk(context: MaintenanceContext, chunks: Sequence[Chunk]) -> bool:

@@ -1,6 +1,6 @@
-"""Keeps the chunk files of a metadata store that is absent.
+"""Keeps the chunk files of a metadata store that is absent, and those whose owner this store does not know.
 
-That no record references a file proves it obsolete only in the store under which it was written. So the chunk
+A record proves a file obsolete only in the store under which that file was written. So the chunk
 directory saves a checkpoint of that store. If a coordinator starts on a store that lacks the checkpoint,
 because it is empty, old or another cluster's, collection skips every file that exists then. An old store's
 references protect nothing: it expires jobs and matrices that the right store has finished or renewed.
@@ -9,16 +9,19 @@ references protect nothing: it expires jobs and matrices that the right store ha
 import asyncio
 import contextlib
 import logging
-import os
 
 import msgspec
 
 from privmm.chunks.index import get_chunk_index
 from privmm.chunks.store import ChunkStore
-from privmm.metadata.catalog import Catalog
+from privmm.errors import ClusterUnavailableError
+from privmm.metadata.catalog import MIRROR_TIMEOUT_S, Catalog
 from privmm.metadata.records import InventoryRecord
 from privmm.metadata.store import Checkpoint
 from privmm.private_files import synchronize_directory, write_private_file
+
+_NO_CHECKPOINT = Checkpoint("unreadable", 1)
+"""No store includes it."""
 
 logger = logging.getLogger(__name__)
 
@@ -26,78 +29,122 @@ logger = logging.getLogger(__name__)
 class _Checkpoints(msgspec.Struct):
     current: Checkpoint
     absent: Checkpoint | None
+    has_list: bool = False
+    """Whether preserved.txt was written. Its absence is then an operator's release."""
+    is_releasing: bool = True
+    """Whether released files remain. Up to version 0.4.0, which recorded no deletions, all others were."""
 
 
 class Preserver:
     def __init__(self, store: ChunkStore, catalog: Catalog) -> None:
         self.chunk_ids: set[str] = set()
         """The files that collection must keep."""
+        self.released_ids: set[str] = set()
+        """The files that need no other proof if they are unused. Collection empties it."""
         self._store = store
         self._catalog = catalog
         self._index = get_chunk_index(catalog)
         self._checkpoints_path = store.directory / "state" / "checkpoint.json"
         self._list_path = store.directory / "state" / "preserved.txt"
-        self._saved_checkpoint: Checkpoint | None = None
+        self._saved: _Checkpoints | None = None
         self._saved_ids: set[str] = set()
         self._absent_checkpoint: Checkpoint | None = None
         """That of the store for which the files are kept, until it returns."""
+        self._saved_revision = 0
+        self._write: asyncio.Task[None] | None = None
+        self._index.subscribe(self._observe_chunk)
 
     async def load_state(self, coordinator_name: str) -> None:
         """Call this before any chunk is written, and before any is collected."""
         file_ids = await self._store.list_chunks() | await self._store.list_quarantined_chunks()
-        await asyncio.to_thread(self._read_files)
-        store, absent_checkpoint = self._catalog.store, self._absent_checkpoint
-        if self._saved_checkpoint is None:  # Version 0.2.0 saved none.
-            is_known_store = self._catalog.get(InventoryRecord, coordinator_name) is not None
+        await self._store.run_on_disk(self._read_files)
+        store, saved = self._catalog.store, self._saved
+        self._absent_checkpoint = saved.absent if saved and self._saved_ids else None
+        if saved is None:  # Version 0.2.0 saved none.
+            inventory = self._catalog.get(InventoryRecord, coordinator_name)
+            is_known_store = inventory is not None
+            is_releasing = inventory is not None and inventory.applied_revision is None
         else:
-            is_known_store = await store.includes_checkpoint(self._saved_checkpoint)
+            is_known_store = await store.includes_checkpoint(saved.current)
+            is_releasing = saved.is_releasing or (saved.has_list and not self._saved_ids)
         if is_known_store:
             self.chunk_ids |= file_ids & self._saved_ids
-        elif absent_checkpoint and await store.includes_checkpoint(absent_checkpoint):
-            self.chunk_ids |= file_ids - self._index.references.keys()
+        elif self._absent_checkpoint and await store.includes_checkpoint(self._absent_checkpoint):
+            self.chunk_ids |= file_ids
             self._absent_checkpoint = None
         else:
             self.chunk_ids |= file_ids
-            self._absent_checkpoint = absent_checkpoint or self._saved_checkpoint
+            self._absent_checkpoint = self._absent_checkpoint or (saved.current if saved else _NO_CHECKPOINT)
+        if is_releasing:
+            self.released_ids = file_ids - self.chunk_ids - self._index.references.keys()
+        for chunk_id in list(self.chunk_ids):
+            self._observe_chunk(chunk_id)
         with contextlib.suppress(OSError):  # Maintenance tries again.
             await self.save_state()
-        if self.chunk_ids:
-            details = {"chunk_count": len(self.chunk_ids), "path": str(self._list_path)}
-            logger.warning("unknown_chunks_preserved", extra=details)
+        self._log_chunks(len(self.chunk_ids))
+
+    def add_chunks(self, chunk_ids: set[str]) -> None:
+        self.chunk_ids |= chunk_ids
+        self._log_chunks(len(chunk_ids))
+
+    async def save_checkpoint(self, revision: int) -> None:
+        """Return once the saved checkpoint includes `revision`."""
+        store = self._catalog.store
+        if not await self._catalog.wait_until(
+            lambda: store.get_checkpoint().revision >= revision, MIRROR_TIMEOUT_S
+        ):
+            raise ClusterUnavailableError(f"the metadata mirror has not reached revision {revision}")
+        while self._saved_revision < revision:
+            await self.save_state()
 
     async def save_state(self) -> None:
-        """The list precedes the checkpoint: with the old checkpoint, a restart computes the list again."""
-        try:
-            names = await asyncio.to_thread(os.listdir, self._list_path.parent)
-        except FileNotFoundError:
-            names = []
-        if self._checkpoints_path.name not in names:  # The disk is new, or its mount point is empty for now.
-            self._saved_checkpoint, self._saved_ids = None, set()
-        elif self._saved_ids and self._list_path.name not in names:  # An operator has deleted the list.
-            self.chunk_ids.clear()
+        """Callers share one write, which continues if they are cancelled."""
+        if self._write is None or self._write.done():
+            self._write = asyncio.create_task(self._write_changes())
+        await asyncio.shield(self._write)
+
+    async def _write_changes(self) -> None:
+        if self._saved_ids and not await self._store.run_on_disk(self._list_path.exists):
+            saved_ids, self._saved_ids = self._saved_ids, set()
+            if await self._store.run_on_disk(self._checkpoints_path.exists):  # An operator's release.
+                self.released_ids |= self.chunk_ids & saved_ids
+                self.chunk_ids -= saved_ids
+        if not self.chunk_ids:
+            self._absent_checkpoint = None
         checkpoint, chunk_ids = self._catalog.store.get_checkpoint(), set(self.chunk_ids)
-        if (checkpoint, chunk_ids) != (self._saved_checkpoint, self._saved_ids):
-            await asyncio.to_thread(self._write_files, checkpoint, chunk_ids)
+        state = _Checkpoints(checkpoint, self._absent_checkpoint, bool(chunk_ids), bool(self.released_ids))
+        if (state, chunk_ids) != (self._saved, self._saved_ids):
+            await self._store.run_on_disk(self._write_files, state, chunk_ids)
+        self._saved_revision = checkpoint.revision
+
+    def _observe_chunk(self, chunk_id: str) -> None:
+        """A chunk whose record has returned is an ordinary one, unless this store is the wrong one."""
+        if self._absent_checkpoint is None and chunk_id in self._index.references:
+            self.chunk_ids.discard(chunk_id)
+
+    def _log_chunks(self, chunk_count: int) -> None:
+        if chunk_count:
+            details = {"chunk_count": chunk_count, "path": str(self._list_path)}
+            logger.warning("unknown_chunks_preserved", extra=details)
 
     def _read_files(self) -> None:
         with contextlib.suppress(FileNotFoundError):
             self._saved_ids = set(self._list_path.read_text(errors="replace").split())
         try:
-            checkpoints = msgspec.json.decode(self._checkpoints_path.read_bytes(), type=_Checkpoints)
-            self._saved_checkpoint = checkpoints.current
-            self._absent_checkpoint = checkpoints.absent if self._saved_ids else None
+            self._saved = msgspec.json.decode(self._checkpoints_path.read_bytes(), type=_Checkpoints)
         except FileNotFoundError:
             pass
         except (msgspec.DecodeError, UnicodeDecodeError):
-            self._saved_checkpoint = Checkpoint("unreadable", 1)
+            self._saved = _Checkpoints(_NO_CHECKPOINT, None)
 
-    def _write_files(self, checkpoint: Checkpoint, chunk_ids: set[str]) -> None:
-        if self._saved_checkpoint is None:
-            self._list_path.parent.mkdir(mode=0o700, exist_ok=True)
+    def _write_files(self, state: _Checkpoints, chunk_ids: set[str]) -> None:
+        """The list precedes the checkpoint: with the old checkpoint, a restart computes the list again."""
+        if not self._list_path.parent.exists():
+            self._list_path.parent.mkdir(mode=0o700)
             synchronize_directory(self._store.directory)
-        if chunk_ids != self._saved_ids:
+        if chunk_ids and chunk_ids != self._saved_ids:
             write_private_file(self._list_path, "".join(f"{item}\n" for item in sorted(chunk_ids)).encode())
-            self._saved_ids = chunk_ids
-        checkpoints = _Checkpoints(checkpoint, self._absent_checkpoint if chunk_ids else None)
-        write_private_file(self._checkpoints_path, msgspec.json.encode(checkpoints))
-        self._saved_checkpoint = checkpoint
+        write_private_file(self._checkpoints_path, msgspec.json.encode(state))
+        if not chunk_ids:
+            self._list_path.unlink(missing_ok=True)
+        self._saved, self._saved_ids = state, chunk_ids

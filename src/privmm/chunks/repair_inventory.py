@@ -124,6 +124,7 @@ class Inventory:
                 missing_chunk_count=len(self.missing_ids),
                 disk_error=self.disk_error,
                 preserved_chunk_count=len(self._preserved_ids),
+                applied_revision=self._store.applied_revision,
             )
             if self._context.membership.is_registered and record != catalog.get(InventoryRecord, name):
                 await catalog.transact(self._context.membership.fence, {(InventoryRecord, name): record})

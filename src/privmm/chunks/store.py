@@ -44,6 +44,8 @@ STALL_DURATION_S = 8.0
 """After a read or a write has taken this long, other copies are preferred."""
 OPERATION_TIMEOUT_S = 60.0
 FULL_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+IDENTITY_VARIABLE = "PRIVMM_CHUNK_DIRECTORY_IDENTITY"
+"""Gives a shard the `identity` of its main process's store. The mount may have changed before it started."""
 _RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """They say nothing about the disk."""
 _THREAD_COUNT = 32
@@ -129,8 +131,15 @@ def _list_chunk_ids(directory: Path) -> set[str]:
         return set()
 
 
+def _format_identity(directories: Iterable[Path | int]) -> str:
+    return " ".join(f"{status.st_dev}:{status.st_ino}" for status in map(os.stat, directories))
+
+
 class ChunkStore:
-    """Every method does its I/O on the store's own threads, so it never queues behind a kernel."""
+    """Every method does its I/O on the store's own threads, so it never queues behind a kernel.
+
+    It raises OSError unless the directory is the one that the main process opened, before and after the I/O.
+    """
 
     def __init__(self, data_directory: Path, hosts_etcd: bool = False) -> None:
         self._min_reserved_bytes = ETCD_RESERVED_BYTES if hosts_etcd else 0
@@ -143,17 +152,35 @@ class ChunkStore:
         """In the main process: held chunks whose copy is absent, corrupt or unreadable, until its repair."""
         self.marked_ids = frozenset[str]()
         """In the main process: copies that trimming may be about to delete."""
+        self.applied_revision = 0
+        """In the main process: collection has applied every DeletionRecord up to it."""
         self._has_read_error = False
         self._start_times: dict[int, float] = {}
         """Of the running operations on one file, by thread."""
-        for directory in (data_directory, self.directory, self._corrupt_directory):
-            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            synchronize_directory(directory.parent)
-        self.device_id = self.directory.stat().st_dev
+        self._directories = (self.directory, data_directory)
+        self._descriptors = contextlib.ExitStack()
+        self.identity = os.environ.get(IDENTITY_VARIABLE) or self._open_directories()
+        self.device_id = int(self.identity.partition(":")[0])
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "chunk-store")
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
+        self._descriptors.close()
+
+    def check_directory(self) -> None:
+        """Raise OSError if the directory has been unmounted, mounted over or replaced. This call blocks."""
+        if _format_identity(self._directories) != self.identity:
+            cause = f"the mount of {self.directory} has changed: mount the right disk, and restart"
+            raise OSError(errno.ESTALE, cause)
+
+    async def run_on_disk(self, function: Callable[..., T], *arguments: object) -> T:
+        def run_function() -> T:
+            self.check_directory()
+            result = function(*arguments)
+            self.check_directory()
+            return result
+
+        return await asyncio.get_running_loop().run_in_executor(self._executor, run_function)
 
     @property
     def is_stalled(self) -> bool:
@@ -162,6 +189,7 @@ class ChunkStore:
     def measure_writable_bytes(self) -> int:
         """Return the free space that chunks may take, or 0 if the disk has failed. This call blocks."""
         try:
+            self.check_directory()
             return max(0, self._measure_usable_bytes())
         except OSError:
             return 0
@@ -215,34 +243,37 @@ class ChunkStore:
                     _open_descriptor(path, os.O_PATH),
                     self._lock_directory(fcntl.LOCK_EX),
                 ):
+                    self.check_directory()
                     if _get_version(path.stat()) == version:
                         path.unlink()
 
-        await self._run(delete_files)
+        await self.run_on_disk(delete_files)
 
     async def get_versions(self, chunk_ids: Iterable[str]) -> dict[str, FileVersion]:
         """Return the version of each chunk that has a file, which may be quarantined."""
         chunk_ids = set(chunk_ids)
         quarantined_ids = chunk_ids & await self.list_quarantined_chunks()
-        versions = await self._run(_stat_files, self._quarantine_directory, quarantined_ids, _get_version)
-        return versions | await self._run(_stat_files, self.directory, chunk_ids, _get_version)
+        versions = await self.run_on_disk(
+            _stat_files, self._quarantine_directory, quarantined_ids, _get_version
+        )
+        return versions | await self.run_on_disk(_stat_files, self.directory, chunk_ids, _get_version)
 
     async def get_sizes(self, chunk_ids: Iterable[str], skips_errors: bool = False) -> dict[str, int]:
         """Return the size in bytes of each chunk's file. `skips_errors` omits one whose stat fails."""
-        return await self._run(_stat_files, self.directory, chunk_ids, _get_size, skips_errors)
+        return await self.run_on_disk(_stat_files, self.directory, chunk_ids, _get_size, skips_errors)
 
     async def list_chunks(self) -> set[str]:
         """Return the ID of every chunk file, and delete the temporary files of crashed writers."""
-        return await self._run(self._scan_directory)
+        return await self.run_on_disk(self._scan_directory)
 
     async def list_quarantined_chunks(self) -> set[str]:
-        return await self._run(_list_chunk_ids, self._quarantine_directory)
+        return await self.run_on_disk(_list_chunk_ids, self._quarantine_directory)
 
     async def pop_corrupt_ids(self) -> list[str]:
         """Return the IDs of the copies that any process found corrupt or unreadable since the last call."""
-        chunk_ids = await self._run(_list_chunk_ids, self._corrupt_directory)
+        chunk_ids = await self.run_on_disk(_list_chunk_ids, self._corrupt_directory)
         for chunk_id in chunk_ids:
-            await self._run((self._corrupt_directory / chunk_id).unlink, True)
+            await self.run_on_disk((self._corrupt_directory / chunk_id).unlink, True)
         while self._corrupt_ids:
             chunk_ids.add(self._corrupt_ids.pop())
         return list(chunk_ids)
@@ -264,8 +295,14 @@ class ChunkStore:
             if error.errno not in FULL_DISK_ERRORS + _RESOURCE_ERRORS:
                 raise
 
-    async def _run(self, function: Callable[..., T], *arguments: object) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+    def _open_directories(self) -> str:
+        """Return their identity. While they are open, no other directory gets their device and inode."""
+        for directory in (self.directory.parent, self.directory, self._corrupt_directory):
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            synchronize_directory(directory.parent)
+        return _format_identity(
+            self._descriptors.enter_context(_open_descriptor(path, os.O_PATH)) for path in self._directories
+        )
 
     async def _run_with_timeout(self, function: Callable[..., T], *arguments: object) -> T:
         """Run an operation on one file. After a timeout its thread stays blocked, and may still finish."""
@@ -279,7 +316,7 @@ class ChunkStore:
 
         try:
             async with asyncio.timeout(OPERATION_TIMEOUT_S):
-                return await self._run(run_function)
+                return await self.run_on_disk(run_function)
         except TimeoutError:
             raise OSError(errno.ETIMEDOUT, f"the disk did not answer for {OPERATION_TIMEOUT_S:g} s") from None
 

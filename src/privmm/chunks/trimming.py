@@ -12,14 +12,16 @@ two copies.
 
 import logging
 from collections import Counter
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 
 from privmm.chunks.context import MaintenanceContext
 from privmm.chunks.copies import verify_holders
 from privmm.chunks.index import get_chunk_index
+from privmm.chunks.preservation import Preserver
 from privmm.chunks.repair import HolderChange, commit_holder_changes
 from privmm.chunks.repair_inventory import Inventory
 from privmm.chunks.store import FileVersion
+from privmm.chunks.unlinking import Unlinker
 from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.records import Chunk, CoordinatorRecord, RetirementRecord
 
@@ -29,12 +31,11 @@ logger = logging.getLogger(__name__)
 
 
 class Trimmer:
-    def __init__(
-        self, context: MaintenanceContext, inventory: Inventory, preserved_ids: Container[str] = ()
-    ) -> None:
+    def __init__(self, context: MaintenanceContext, inventory: Inventory, preserver: Preserver) -> None:
         self._context = context
         self._inventory = inventory
-        self._preserved_ids = preserved_ids
+        self._preserved_ids = preserver.chunk_ids
+        self._unlinker = Unlinker(context, preserver)
         self._store = context.chunks.store
         self._index = get_chunk_index(context.catalog)
 
@@ -69,10 +70,10 @@ class Trimmer:
         """A repair that makes this coordinator a holder again writes a new version, which is not deleted."""
         chunks = self._list_surplus_chunks(versions)
         self._store.marked_ids = frozenset(chunk.id for chunk in chunks)
-        if verified_ids := await verify_holders(self._context, chunks):
-            await self._store.delete({chunk_id: versions[chunk_id] for chunk_id in verified_ids})
-            self._inventory.unchecked_ids.update(verified_ids)
-            logger.info("surplus_copies_deleted", extra={"chunk_count": len(verified_ids)})
+        if holders := await verify_holders(self._context, chunks):
+            deleted_ids = await self._unlinker.unlink_files({key: versions[key] for key in holders}, holders)
+            self._inventory.unchecked_ids.update(deleted_ids)
+            logger.info("surplus_copies_deleted", extra={"chunk_count": len(deleted_ids)})
         self._store.marked_ids = frozenset()
 
     def _list_surplus_chunks(self, chunk_ids: Iterable[str]) -> list[Chunk]:

@@ -27,6 +27,7 @@ from privmm.chunks.format import (
     Frame,
     allocate_frame,
     get_frame_size,
+    get_owner_id,
     is_chunk_id,
     verify_frame,
 )
@@ -43,6 +44,7 @@ from privmm.private_files import create_private_directory, lock_file, write_priv
 from privmm.protocol.operations_api import (
     HOLD_LIFETIME_S,
     MAX_RESTORE_ENTRY_COUNT,
+    MAX_RESTORE_OWNER_COUNT,
     BackupEntry,
     ClusterStatus,
     RestoreEntries,
@@ -95,6 +97,10 @@ class _Contents:
         }
         if not all(map(is_chunk_id, self.chunks)):
             raise InvalidInputError("the backup lists an invalid chunk ID")
+
+    def list_owner_ids(self) -> list[str]:
+        source_ids = {record.source_id for record in self.records if isinstance(record, MatrixRecord)}
+        return sorted({*map(get_owner_id, self.chunks), *filter(None, source_ids)})
 
     def summarize(self) -> BackupSummary:
         matrices = [record for record in self.records if isinstance(record, MatrixRecord)]
@@ -175,7 +181,8 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
     await transport.request("PUT", path, None, RestoreRequest(None, revoked_serials))
     holders: dict[str, tuple[str, ...]] = {}
 
-    async def restore_chunk(chunk: Chunk) -> None:
+    async def restore_chunk(chunk_id: str) -> None:
+        chunk = contents.chunks[chunk_id]
         frame = await asyncio.to_thread(_read_chunk_file, directory / CHUNK_DIRECTORY_NAME / chunk.id, chunk)
         holders[chunk.id] = await transport.retry_transfer(lambda: _upload_frame(transport, chunk.id, frame))
 
@@ -193,16 +200,24 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
             await transport.request("POST", f"{path}/records", None, RestoreEntries(batch))
 
     async def fill_cluster(hold_id: str) -> None:
-        holders.update(await _find_restored_holders(transport, list(contents.chunks)))
-        chunks = [chunk for chunk in contents.chunks.values() if chunk.id not in holders]
-        for _ in range(_MAX_RESTORE_PASS_COUNT):
-            await map_concurrently(restore_chunk, chunks, _CONCURRENT_CHUNK_COUNT)
+        async def restore_chunks(chunk_ids: list[str]) -> None:
+            await map_concurrently(restore_chunk, chunk_ids, _CONCURRENT_CHUNK_COUNT)
             await transport.request("PUT", path, None, RestoreRequest(hold_id, revoked_serials))
             await restore_records()
-            # Repair and the status ignore a chunk without a record, so disks may have been replaced.
+
+        owner_ids = contents.list_owner_ids()
+        for start in range(0, len(owner_ids), MAX_RESTORE_OWNER_COUNT):
+            request = RestoreRequest(owner_ids=tuple(owner_ids[start : start + MAX_RESTORE_OWNER_COUNT]))
+            await transport.request("PUT", path, None, request)
+        holders.update(await _find_restored_holders(transport, list(contents.chunks)))
+        await restore_chunks([chunk_id for chunk_id in contents.chunks if chunk_id not in holders])
+        # Repair and the status ignore a chunk without a record, so disks may have been replaced.
+        lost_ids = await _list_unconfirmed_chunks(transport, list(holders))
+        for _ in range(_MAX_RESTORE_PASS_COUNT):
+            if lost_ids:
+                await restore_chunks(lost_ids)
             lost_ids, under_replicated_count = await _wait_for_repair(transport, holders)
-            chunks = [contents.chunks[chunk_id] for chunk_id in lost_ids]
-            if not chunks:
+            if not lost_ids:
                 await transport.request("POST", f"{path}/finish", None)
                 if under_replicated_count:
                     raise UnderReplicatedError(
@@ -212,7 +227,7 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
                     )
                 return
         raise ClusterUnavailableError(
-            f"the coordinators have lost {len(chunks)} restored chunks: repeat the restore"
+            f"the coordinators have lost {len(lost_ids)} restored chunks: repeat the restore"
         )
 
     await _run_with_hold(transport, fill_cluster)
@@ -232,6 +247,14 @@ async def _find_restored_holders(transport: Transport, chunk_ids: list[str]) -> 
     usable = {name: ids for name, ids in copies.items() if ids and name not in retiring_names}
     holders = {chunk_id: tuple(name for name in usable if chunk_id in usable[name]) for chunk_id in chunk_ids}
     return {chunk_id: names[:2] for chunk_id, names in holders.items() if names}
+
+
+async def _list_unconfirmed_chunks(transport: Transport, chunk_ids: list[str]) -> list[str]:
+    """Return the chunks without a verified copy and, if a coordinator is silent, those without a second."""
+    copies = await list_copies(transport, chunk_ids, verifies_checksums=True)
+    counts = Counter(chunk_id for ids in copies.values() for chunk_id in ids or ())
+    required_count = min(2, len(copies)) if None in copies.values() else 1
+    return [chunk_id for chunk_id in chunk_ids if counts[chunk_id] < required_count]
 
 
 async def _wait_for_repair(
@@ -259,13 +282,15 @@ async def _wait_for_repair(
         if (progress := len(seen_copies) - min_recorded_count) > max_progress:
             max_progress, deadline = progress, time.monotonic() + _REPAIR_STALL_TIMEOUT_S
         if not count or time.monotonic() >= deadline:
-            # Only the status counts the copies that repair has given to a silent coordinator.
-            return lost_ids, recorded_count if None in copies.values() else count
+            if None in copies.values():  # Only the status counts the copies that repair has given to it.
+                count = recorded_count
+            found_ids = {chunk_id for ids in copies.values() for chunk_id in ids or ()}
+            return [chunk_id for chunk_id in holders if count and chunk_id not in found_ids], count
         await asyncio.sleep(_REPAIR_POLL_INTERVAL_S)
 
 
 def _count_copies(copies: dict[str, set[str] | None], holders: dict[str, tuple[str, ...]]) -> Counter[str]:
-    """Count the files of each chunk. A registered holder without an answer counts as a copy."""
+    """Count the files of each chunk. A silent holder counts: it acknowledged its copy after the records."""
     counts = Counter(chunk_id for ids in copies.values() for chunk_id in ids or ())
     silent_names = {name for name, ids in copies.items() if ids is None}
     counts.update({chunk_id: len(silent_names.intersection(names)) for chunk_id, names in holders.items()})

@@ -13,20 +13,26 @@ from privmm.client.transport import Transport
 from privmm.metadata.records import CoordinatorRecord
 
 _QUERY_CHUNK_COUNT = 1024
+_VERIFIED_CHUNK_COUNT = 16
 _QUERY_TIMEOUT = aiohttp.ClientTimeout(total=10)
 
 
-async def list_copies(transport: Transport, chunk_ids: Sequence[str]) -> dict[str, set[str] | None]:
+async def list_copies(
+    transport: Transport, chunk_ids: Sequence[str], *, verifies_checksums: bool = False
+) -> dict[str, set[str] | None]:
     """Return which of `chunk_ids` each registered coordinator has, or None for one that does not answer."""
+    step = _VERIFIED_CHUNK_COUNT if verifies_checksums else _QUERY_CHUNK_COUNT
 
     async def query_coordinator(record: CoordinatorRecord) -> set[str] | None:
         url = URL.build(
             scheme="https", host=record.endpoint.host, port=record.endpoint.port, path=COPIES_PATH
         )
-        found_ids: set[str] = set()
+        found_ids, verify_on = set[str](), record.name if verifies_checksums else ""
         with contextlib.suppress(aiohttp.ClientError, OSError):
-            for start in range(0, len(chunk_ids), _QUERY_CHUNK_COUNT):
-                body = msgspec.json.encode(CopyQuery(tuple(chunk_ids[start : start + _QUERY_CHUNK_COUNT])))
+            for start in range(0, len(chunk_ids), step):
+                body = msgspec.json.encode(
+                    CopyQuery(tuple(chunk_ids[start : start + step]), verify_on=verify_on)
+                )
                 async with transport.session.post(url, data=body, timeout=_QUERY_TIMEOUT) as response:
                     response.raise_for_status()
                     found_ids.update(msgspec.json.decode(await response.read(), type=dict[str, int]))

@@ -25,3 +25,5 @@ class Context:
     """Raises ClusterUnavailableError while this coordinator may have missed a rollback of the store."""
     check_continuity: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
     """The same, after requests to the store."""
+    save_checkpoint: Callable[[int], Awaitable[None]] = lambda revision: asyncio.sleep(0)
+    """Returns once the chunk directory's checkpoint includes a revision."""

@@ -5,6 +5,7 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 
+from privmm.chunks.owners import get_owner_index
 from privmm.chunks.preservation import Preserver
 from privmm.chunks.replication import ChunkReplicator
 from privmm.config import CoordinatorConfig
@@ -56,6 +57,7 @@ async def serve_coordinator(
         await wait_for_founders(config, catalog)
         witness = HistoryWitness(config, catalog, chunks.session)
         await retry_until_available(witness.confirm_history)
+        await get_owner_index(catalog).record_earlier_deletions()
         preserver = Preserver(chunks.store, catalog)
         await retry_until_available(lambda: preserver.load_state(config.name))
         context = Context(
@@ -67,6 +69,7 @@ async def serve_coordinator(
             lambda: supervisor.get_streams(),
             witness.check_contact,
             witness.check_continuity,
+            preserver.save_checkpoint,
         )
         supervisor: Supervisor = Supervisor(context)
         evacuator = Evacuator(catalog, chunks)

@@ -8,7 +8,7 @@ import msgspec
 
 from privmm import metadata
 from privmm.errors import InvalidInputError
-from privmm.metadata import access_records, attempts, fleet_records, link_records, records
+from privmm.metadata import access_records, attempts, deletion_records, fleet_records, link_records, records
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import Record
 from privmm.protocol.operations_api import BackupEntry
@@ -40,6 +40,7 @@ EXCLUDED_TYPES: tuple[type[Record], ...] = (
     records.LivenessRecord,
     records.SeenCoordinatorRecord,
     records.InventoryRecord,
+    deletion_records.DeletionRecord,
     records.RetirementRecord,
     access_records.AdmissionRecord,
     access_records.ErasureRecord,

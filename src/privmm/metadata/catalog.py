@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -11,7 +12,8 @@ import msgspec
 
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.metadata.checksums import encode_record, has_checksum, verify_record
-from privmm.metadata.records import Record
+from privmm.metadata.deletion_records import DeletionRecord, list_deleted_owners
+from privmm.metadata.records import JobRecord, Record
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS, Entry, MetadataStore, Write
 
 MIRROR_TIMEOUT_S = 10.0
@@ -117,6 +119,9 @@ class Catalog:
         # One comparison more is allowed for the request horizon, which callers do not count.
         if max(len(expected) - 1, len(writes)) > MAX_TRANSACTION_OPERATIONS:
             raise ValueError(f"a transaction exceeds {MAX_TRANSACTION_OPERATIONS} comparisons or writes")
+        if owner_ids := list_deleted_owners(writes, self.get_all(JobRecord)):
+            deletion = DeletionRecord(owner_ids=tuple(owner_ids))
+            writes = {**writes, (DeletionRecord, secrets.token_hex(8)): deletion}
         revision = await self.store.transact(
             {record_type.PREFIX + name: revision for (record_type, name), revision in expected.items()},
             [

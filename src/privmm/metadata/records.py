@@ -310,7 +310,9 @@ class InventoryRecord(Record, frozen=True, kw_only=True):
     disk_error: str = ""
     """Why the disk counts as failed, if it does."""
     preserved_chunk_count: int = 0
-    """Files of another metadata store, which collection keeps."""
+    """Files of another metadata store, or of an unknown owner, which collection keeps."""
+    applied_revision: int | None = None
+    """The disk has applied every DeletionRecord up to it. None up to version 0.4.0, which wrote none."""
 
 
 class WorkerRecord(Record, frozen=True, kw_only=True):

@@ -13,6 +13,7 @@ from privmm.protocol.status_api import JobPhase, JobRow, Workload
 
 HOLD_LIFETIME_S = 300.0
 MAX_RESTORE_ENTRY_COUNT = 120
+MAX_RESTORE_OWNER_COUNT = 4096
 
 WorkerState = Literal["active", "offline", "excluded"]
 PeerRoleState = Literal["none", "active", "stopped"]
@@ -70,6 +71,8 @@ class RestoreRequest(Request, frozen=True):
     """The hold under which the chunks were stored. None only checks that a restore could begin."""
     revoked_serials: frozenset[str] = frozenset()
     """Those of the backup that may be coordinators'."""
+    owner_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_RESTORE_OWNER_COUNT)] = ()
+    """The chunks of these owners follow. They are deleted again if their records do not."""
 
 
 class RestoreEntries(Request, frozen=True):

@@ -21,6 +21,7 @@ from privmm.coordinator.api import (
     streams,
     submission,
 )
+from privmm.coordinator.api.checkpoint_barrier import CheckpointBarrier
 from privmm.coordinator.api.housekeeping import run_housekeeping
 from privmm.coordinator.api.job_lookup import JobLookup
 from privmm.coordinator.api.monitoring import batches, metrics, overview, products
@@ -33,7 +34,7 @@ from privmm.metadata.records import Record, RevocationRecord
 from privmm.metadata.transactions import ConflictError
 from privmm.protocol.access_versions import ACCESS_VERSION_HEADER
 from privmm.protocol.api import MAX_REQUEST_BYTES
-from privmm.protocol.authorization import IDENTITY_KEY, AccessGuard, RequiredRole
+from privmm.protocol.authorization import DATA_PATH_PATTERN, IDENTITY_KEY, AccessGuard, RequiredRole
 from privmm.runtime import start_tasks
 
 JOBS_KEY = web.AppKey("jobs", JobLookup)
@@ -77,6 +78,7 @@ async def get_openapi_description(call: Call) -> dict[str, Any]:
 
 def create_api_application(context: Context) -> web.Application:
     api, event_log = ApiState(context), EventLog(context.catalog, context.config.name)
+    barrier = CheckpointBarrier(context)
 
     @web.middleware
     async def translate_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -102,6 +104,13 @@ def create_api_application(context: Context) -> web.Application:
             response.headers[ACCESS_VERSION_HEADER] = version
         return response
 
+    @web.middleware
+    async def wait_for_checkpoints(request: web.Request, handler: Handler) -> web.StreamResponse:
+        response = await handler(request)
+        if DATA_PATH_PATTERN.match(request.path):
+            await barrier.wait_for_checkpoints()
+        return response
+
     async def run_background_tasks(application: web.Application) -> AsyncIterator[None]:
         services = (run_housekeeping(api), api.access_state.run(), api.workload.run(), event_log.run())
         async with start_tasks(*services):
@@ -121,7 +130,12 @@ def create_api_application(context: Context) -> web.Application:
     )
     context.catalog.subscribe(observe_change)
     application = web.Application(
-        middlewares=[translate_errors, guard.authorize_request, exchange_access_versions],
+        middlewares=[
+            translate_errors,
+            guard.authorize_request,
+            exchange_access_versions,
+            wait_for_checkpoints,
+        ],
         client_max_size=MAX_REQUEST_BYTES,
     )
     for route in ROUTES + enrollment.routes:

@@ -28,6 +28,7 @@ from privmm.metadata.backup_records import (
     get_backup_types,
     is_restoring,
 )
+from privmm.metadata.deletion_records import DeletionRecord
 from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import ExclusionRecord, JobRecord, RevocationRecord, WorkerRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
@@ -116,6 +117,12 @@ async def begin_restore(call: Call, backup_id: str, body: RestoreRequest) -> Non
             raise ConflictError(f"the restore of backup {restore.backup_id} is unfinished: repeat that one")
         if restore is None and not is_empty():
             raise ConflictError(_NOT_EMPTY_MESSAGE)
+        deletion = DeletionRecord(owner_ids=body.owner_ids)
+        if (
+            body.owner_ids
+            and transaction.get(DeletionRecord, name := f"{backup_id}-{body.owner_ids[0]}") != deletion
+        ):
+            transaction.put(name, deletion)  # It is withdrawn for each owner whose record is restored.
         if restore is None and body.hold_id is not None:
             _require_hold(transaction, body.hold_id)
             transaction.put(RESTORE_NAME, RestoreRecord(backup_id=backup_id, is_tentative=True))

@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from privmm.chunks.owners import get_owner_index
 from privmm.coordinator.api.matrices import mark_deleted
 from privmm.coordinator.api.routing import ApiState
 from privmm.coordinator.telemetry import Telemetry
@@ -63,6 +64,7 @@ async def run_housekeeping(api: ApiState) -> None:
                 if time.monotonic() > swept_at + REQUEST_SWEEP_INTERVAL_S:
                     await remove_expired_requests(api.catalog, time.time())
                     await delete_lapsed_records(api.catalog, time.time())
+                    await get_owner_index(api.catalog).prune_deletions()
                     swept_at = time.monotonic()
         except ClusterUnavailableError as error:
             logger.warning("housekeeping_postponed", extra={"error": str(error)})
@@ -162,8 +164,9 @@ def _advance_deletion(api: ApiState, transaction: Transaction, record: MatrixRec
     No job is accepted after `is_deleted` is set, and the mirror is ordered, so the index is complete.
     """
     if not record.is_deleted:
-        source = api.catalog.get(MatrixRecord, record.source_id or record.id)
-        if source is None or source.is_deleted or (record.expires_at or now) < now:
+        source = api.catalog.get(MatrixRecord, source_id := record.source_id or record.id)
+        is_deleted = source.is_deleted if source else source_id in get_owner_index(api.catalog).deleted_ids
+        if is_deleted or (record.expires_at or now) < now:
             transaction.get(MatrixRecord, record.id)
             mark_deleted(transaction, record)
             return True

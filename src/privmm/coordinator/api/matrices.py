@@ -207,7 +207,9 @@ def _store_matrix(
     fields["name"] = body.name or matrix_id
     del fields["overwrite"], fields["receipts"], fields["ttl_s"]
     now = time.time()
-    record = MatrixRecord(id=matrix_id, created_at=now, expires_at=body.ttl_s and now + body.ttl_s, **fields)
+    has_lost_source = body.source_id and transaction.get(MatrixRecord, body.source_id) is None
+    expires_at = now if has_lost_source else body.ttl_s and now + body.ttl_s
+    record = MatrixRecord(id=matrix_id, created_at=now, expires_at=expires_at, **fields)
     transaction.put(matrix_id, record)
     if body.name is not None:
         transaction.put(body.name, MatrixNameRecord(matrix_id=matrix_id))
@@ -228,6 +230,8 @@ def find_committed_matrix(call: Call) -> MatrixRecord | None:
 @routes.add("POST", COPIES_PATH)
 async def list_copies(call: Call, body: CopyQuery) -> dict[str, int]:
     """Report the sizes of chunk files on this coordinator's own disk."""
+    if body.checkpoint_revision:
+        await call.api.context.save_checkpoint(body.checkpoint_revision)
     if body.owner_ids and not call.is_from_coordinator:
         # A chunk's ID suffices to read it, so a client gets only those of audited matrices and products.
         catalog, owner_ids = call.api.catalog, set(body.owner_ids)

@@ -32,6 +32,7 @@ class Child:
         self._connection: messages.TrustedConnection | None = None
         self.is_ready = asyncio.Event()
         """Set while the process listens on its ports."""
+        self.environment = {**HEAP_ENVIRONMENT, "OPENBLAS_NUM_THREADS": "1"}
         self.get_silence_timeout_s: Callable[[], float] = lambda: SILENCE_TIMEOUT_S
         self.on_start: Callable[[], None] = lambda: None
         self.on_exit: Callable[[], None] = lambda: None
@@ -76,7 +77,7 @@ class Child:
                 [sys.executable, "-m", f"privmm.coordinator.{self._kind}", *map(str, arguments)],
                 pass_fds=[child_socket.fileno()],
                 stdin=subprocess.DEVNULL,
-                env=os.environ | HEAP_ENVIRONMENT | {"OPENBLAS_NUM_THREADS": "1"},
+                env=os.environ | self.environment,
             )
         try:
             _, connection = await asyncio.get_running_loop().create_unix_connection(

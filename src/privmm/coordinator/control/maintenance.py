@@ -60,7 +60,7 @@ def get_replication_status(context: Context) -> ReplicationInfo:
 async def run_maintenance(context: Context, preserver: Preserver) -> None:
     """Run until cancelled. Each step has its own task, so a long repair does not delay collection."""
     repairer = Repairer(context, preserver.chunk_ids)
-    inventory, collector = repairer.inventory, Collector(context, preserver.chunk_ids)
+    inventory, collector = repairer.inventory, Collector(context, preserver)
 
     async with asyncio.TaskGroup() as tasks:
         # Shards report a corrupt copy through the file system, so check_disk has no event to wait for.
@@ -69,7 +69,7 @@ async def run_maintenance(context: Context, preserver: Preserver) -> None:
         for step in (
             repairer.repair_chunks,
             repairer.repair_uploads,
-            Trimmer(context, inventory, preserver.chunk_ids).delete_surplus_copies,
+            Trimmer(context, inventory, preserver).delete_surplus_copies,
             collector.delete_files,
             collector.delete_records,
             preserver.save_state,

@@ -9,6 +9,7 @@ import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 
+from privmm.chunks.store import IDENTITY_VARIABLE
 from privmm.coordinator import messages
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.access.access_replicas import AccessReplicator
@@ -91,6 +92,7 @@ class Supervisor:
         self.dispatcher: Dispatcher | None = None
         """Exists while this coordinator leads."""
         for child in self._children:
+            child.environment[IDENTITY_VARIABLE] = context.chunks.store.identity
             child.on_start = functools.partial(self._initialize_child, child)
             child.on_exit = functools.partial(self._forget_child, child)
             child.on_message = functools.partial(self._receive_message, child)
