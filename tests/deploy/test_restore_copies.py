@@ -162,7 +162,7 @@ def test_restore_accepts_repaired_copies_on_a_silent_coordinator(monkeypatch):
 
 
 def test_restore_reports_a_stalled_repair_and_resumes_the_cluster(cluster, tmp_path, monkeypatch, run_cli):
-    async def omit_second_copies(transport, chunk_ids):
+    async def omit_second_copies(transport, chunk_ids, **options):
         copies = await chunk_copies.list_copies(transport, chunk_ids)
         return {name: set(chunk_ids if name == min(copies) else ()) for name in copies}
 

@@ -92,7 +92,7 @@ class Supervisor:
         self.dispatcher: Dispatcher | None = None
         """Exists while this coordinator leads."""
         for child in self._children:
-            child.environment[IDENTITY_VARIABLE] = context.chunks.store.identity
+            child.environment.update({IDENTITY_VARIABLE: context.chunks.store.identity})
             child.on_start = functools.partial(self._initialize_child, child)
             child.on_exit = functools.partial(self._forget_child, child)
             child.on_message = functools.partial(self._receive_message, child)
