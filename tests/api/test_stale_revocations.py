@@ -2,7 +2,8 @@
 
 import pytest
 
-from privmm.metadata.records import JobRecord, MatrixNameRecord, RevocationRecord, UploadRecord
+from privmm.coordinator.api.routing import Call
+from privmm.metadata.records import AuditRecord, JobRecord, MatrixNameRecord, RevocationRecord, UploadRecord
 from privmm.protocol.identity import load_identity
 
 
@@ -35,7 +36,14 @@ POLL = {"session_id": "session", "delivered_rows": {}, "reading_run_ids": []}
 
 
 @pytest.mark.parametrize("has_quorum", [True, False], ids=["lagging", "partitioned"])
-@pytest.mark.parametrize("arguments", [("POST", "/v1/consumers/x", POLL), ("GET", "/v1/runs/x/counters")])
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ("POST", "/v1/consumers/x", POLL),
+        ("GET", "/v1/runs/x/counters"),
+        ("POST", "/v1/copies", {"chunk_ids": []}),
+    ],
+)
 def test_stale_coordinator_serves_no_consumer_route_to_a_revoked_client(
     replicated_harness, arguments, has_quorum
 ):
@@ -47,3 +55,28 @@ def test_stale_coordinator_serves_no_consumer_route_to_a_revoked_client(
     revocation = {(RevocationRecord, load_identity(directory).serial): RevocationRecord(revoked_at=0.0)}
     harness.run(current.catalog.transact({}, revocation))
     assert harness.send_request(*arguments, credential_directory=directory)[0] in (403, 503)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ("PATCH", "/v1/policy", {"collusion_threshold": 2}),
+        ("POST", "/v1/access/confirm", None),
+        ("POST", "/v1/renewals", {"names": ["w0"]}),
+        ("PUT", "/v1/retirements/{name}", None),
+    ],
+)
+def test_request_that_a_revocation_overtakes_commits_nothing(replicated_harness, monkeypatch, arguments):
+    harness, check_revocation = replicated_harness, Call.check_revocation
+    (lagging, current, other), (method, path, body) = harness.nodes, arguments
+    directory = harness.issue_credential("client", "revoked")
+    revocation = {(RevocationRecord, load_identity(directory).serial): RevocationRecord(revoked_at=0.0)}
+
+    async def check_and_revoke(call):
+        await check_revocation(call)
+        lagging.store.watch_delay_s = 1.0
+        await current.catalog.transact({}, revocation)
+
+    monkeypatch.setattr(Call, "check_revocation", check_and_revoke)
+    assert harness.send_request(method, path.format(name=other.config.name), body, directory)[0] == 403
+    assert not [record for record in harness.get_records(AuditRecord).values() if record.actor == "revoked"]

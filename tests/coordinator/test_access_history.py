@@ -1,6 +1,9 @@
 """Which access versions a metadata store includes, and what their holders keep."""
 
 import asyncio
+import copy
+import random
+import time
 
 from privmm.coordinator.control.access import history
 from privmm.coordinator.control.access.exclusions import exclude_worker
@@ -15,7 +18,7 @@ from privmm.metadata.access_records import (
 )
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import ExclusionRecord
-from privmm.protocol.access_versions import AccessVersionStore
+from privmm.protocol.access_versions import AccessVersionStore, format_version
 from privmm.protocol.operations_api import Revocation
 from tests.coordinator.test_access_replicas import EXCLUSION, merge_replica, open_coordinator, store_policy
 
@@ -123,3 +126,24 @@ def test_late_reply_keeps_the_version_that_another_process_has_saved(tmp_path):
     second.replace_versions(second.load_versions(), "lost")
     first.replace_versions(sent_versions, "restored")
     assert AccessVersionStore(tmp_path).load_versions() == {"lost", "restored"}
+
+
+def test_replies_in_any_order_leave_one_file_for_each_writer(tmp_path):
+    (tmp_path / "ca.pem").write_text(str(tmp_path))
+    versions = [format_version(writer_id, number, "text") for writer_id in "abc" for number in range(40)]
+    for version in random.Random(0).sample(versions, len(versions)):
+        AccessVersionStore(tmp_path).replace_versions([], version)
+    assert AccessVersionStore(tmp_path).load_versions() == set(versions[39::40])
+
+
+async def test_change_after_a_resumed_memory_snapshot_hides_no_loss(open_coordinator, monkeypatch):
+    catalog, _, checker = await open_checker(open_coordinator, "a")
+    resumed, _, resumed_checker = await open_checker(open_coordinator, "b")
+    await store_revocations(catalog, [Revocation("a1")], "operator")
+    history._writers[resumed] = copy.copy(history._get_writer(catalog))
+    await store_revocations(catalog, [Revocation("a2")], "operator")
+    restored_at = time.time() + 120
+    monkeypatch.setattr(time, "time", lambda: restored_at)
+    await exclude_worker(resumed, EXCLUSION)
+    await resumed_checker.check_versions([checker.encode_current_version()], "alice")
+    assert has_lost_access_changes(resumed)

@@ -1,13 +1,15 @@
 """What a worker returns can make access stricter after a rollback, and can change nothing else."""
 
 import contextlib
+from functools import partial
 
 import msgspec
 import pytest
 
 from privmm.config import Policy
 from privmm.coordinator.control.access.access_replicas import AccessReplicator
-from privmm.coordinator.control.access.exclusions import exclude_worker, reinstate_worker
+from privmm.coordinator.control.access.exclusions import end_exclusion, exclude_worker
+from privmm.coordinator.control.access.history import commit_access_change
 from privmm.coordinator.control.access.policy import admit_coordinator
 from privmm.coordinator.control.access.revocations import store_revocations
 from privmm.deploy.coordinator import open_store
@@ -56,7 +58,7 @@ async def test_old_replica_undoes_no_later_change(open_coordinator):
     await store_policy(catalog, 1.0, 5)
     await store_revocations(catalog, [Revocation("a1", "client", "alice", lapses_at=1.0)], "operator")
     replica = replicator.create_replica()
-    await reinstate_worker(catalog, "liar", "operator")
+    await commit_access_change(catalog, partial(end_exclusion, "liar", "operator", ""))
     await store_policy(catalog, 2.0, 3)
     await catalog.transact({}, {(RevocationRecord, "a1"): None})
     revision = await catalog.store.get_revision()
@@ -69,7 +71,7 @@ async def test_replica_relaxes_nothing_after_a_rollback(open_coordinator):
     for catalog in (later, image):
         await exclude_worker(catalog, EXCLUSION)
         await store_policy(catalog, 1.0, 5)
-    await reinstate_worker(later, "liar", "operator")
+    await commit_access_change(later, partial(end_exclusion, "liar", "operator", ""))
     await store_policy(later, 2.0, 3, 1.5)
     await merge_replica(replicator, later_replicator.create_replica())
     assert get_policy(image) == Policy(collusion_threshold=5, max_holder_ratio=1.5)

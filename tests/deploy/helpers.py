@@ -35,11 +35,11 @@ def get_worker_states(client):
     return {worker.name: worker.state for worker in client.list_workers()}
 
 
-def open_request(credential_directory, port, method, path, body=None):
+def open_request(credential_directory, port, method, path, body=None, headers=None):
     """Send a request to 127.0.0.1, and return its connection before the reply."""
     context = create_client_context(credential_directory)
     connection = http.client.HTTPSConnection("127.0.0.1", port, context=context, timeout=120)
-    connection.request(method, path, body)
+    connection.request(method, path, body, headers or {})
     return connection
 
 

@@ -203,10 +203,11 @@ def test_cluster_of_two_takes_no_repeated_revocation(tmp_path):
         assert send_revocations(deployment, harness.connect()) == [config.name]
 
 
-def test_restore_refuses_a_backup_that_revokes_a_running_coordinator(tmp_path):
+@pytest.mark.parametrize("field", ["serial", "name_serial"])
+def test_restore_refuses_a_backup_that_revokes_a_running_coordinator(tmp_path, field):
     with Harness(tmp_path / "image", 2) as image, Harness(tmp_path / "later", 2) as later:
         config = image.nodes[1].config
-        later.connect().revoke_certificate(load_identity(config.credential_directory).serial)
+        later.connect().revoke_certificate(getattr(load_identity(config.credential_directory), field))
         later.connect().create_backup(tmp_path / "backup")
         with pytest.raises(privmm.InvalidInputError, match=f"the backup revokes {config.name},"):
             image.connect().restore_backup(tmp_path / "backup")
@@ -221,7 +222,6 @@ def test_retire_reports_a_permanent_refusal_of_the_erasure(monkeypatch):
         coordinator_commands._request_erasure(client, "a")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only running ones report their serials")
 def test_api_refuses_to_revoke_every_stopped_holder_of_a_chunk():
     with start_cluster(0, 1, coordinators=4) as cluster:
         client, nodes = cluster.connect(), cluster.coordinators

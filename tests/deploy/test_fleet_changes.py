@@ -60,7 +60,7 @@ def connect_workers(harness, serials):
 
 
 def plan_reconciliation(deployment, client, names, grace_s=900):
-    plan = fleet.classify_listed_names(deployment, names)
+    plan = fleet.classify_listed_names(deployment, client, names)
     return fleet.plan_revocations(deployment, client, plan, grace_s)[0]
 
 

@@ -1,5 +1,6 @@
 """`privmm credential ...`, and the enrollment of workers and clients."""
 
+import time
 from pathlib import Path
 from typing import Any, Literal
 
@@ -143,7 +144,7 @@ def revoke_credential(target: Target, role: str, name: str, force: bool) -> None
                 "and set --profile to it"
             )
         if role == "worker" and target.uses_api_for_tokens():
-            serials = [revoke_key(client, name)]
+            serials = [revoke_key(client, name, issued_before=time.time())]
         elif role == "worker":
             serials = revoke_worker(target.load_deployment(client), client, name)
         elif role == "coordinator":

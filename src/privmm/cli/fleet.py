@@ -173,14 +173,14 @@ def reconcile_workers(
         )
     with target.connect() as client:
         deployment = target.load_deployment(client)
-        plan = fleet.classify_listed_names(deployment, names)
+        plan = fleet.classify_listed_names(deployment, client, names)
         if not dry_run:  # Also for a list that is then refused, so that no listed worker expires.
             fleet.renew_workers(deployment, client, plan.renewed, lifetime_days * _DAY_S)
         plan, workers = fleet.plan_revocations(deployment, client, plan, grace_s)
         if names and not allow_connected:
             fleet.check_list_is_complete(workers, plan)
         if not dry_run:
-            fleet.revoke_identities(deployment, client, "worker", plan.revoked)
+            fleet.revoke_workers(deployment, client, plan.revoked)
     if as_json:
         print_json(plan)
         return

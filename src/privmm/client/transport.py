@@ -29,7 +29,7 @@ from privmm.config import ClientConfig, Endpoint
 from privmm.errors import ClusterUnavailableError, FailureKind, InvalidInputError, PrivmmError
 from privmm.metadata.attempts import EXPIRED_MESSAGE, create_request_id
 from privmm.metadata.records import CoordinatorRecord
-from privmm.protocol.access_versions import ACCESS_VERSION_HEADER, AccessVersionStore
+from privmm.protocol.access_versions import ACCESS_VERSION_HEADER, AccessVersionStore, create_headers
 from privmm.protocol.api import REQUEST_ID_HEADER, ErrorReply
 from privmm.protocol.authorization import DATA_PATH_PATTERN
 from privmm.protocol.identity import create_client_context, create_transport_context, load_certificate
@@ -238,11 +238,12 @@ class Transport:
         timeout = aiohttp.ClientTimeout(
             total=None, connect=ATTEMPT_TIMEOUT_S, sock_read=ATTEMPT_TIMEOUT_S + wait_s
         )
-        seen_versions = self.access_versions.load_versions()
-        headers = {**headers, ACCESS_VERSION_HEADER: " ".join(seen_versions)}
+        seen_versions = self.access_versions.select_versions()
+        all_headers = create_headers(seen_versions)
+        all_headers.extend(headers)
         try:
             async with self.session.request(
-                method, url, data=payload, headers=headers, timeout=timeout
+                method, url, data=payload, headers=all_headers, timeout=timeout
             ) as response:
                 if date := response.headers.get("Date"):
                     replied_at = email.utils.parsedate_to_datetime(date).timestamp()
@@ -256,7 +257,11 @@ class Transport:
                 self._discard_idle_connections(url.raw_host)
             raise _RetryableError(f"unreachable: {error or 'timeout'}") from error
         version = response.headers.get(ACCESS_VERSION_HEADER)
-        if version and version != self.access_versions.last_version:
+        if (
+            version
+            and seen_versions != [version]
+            and (seen_versions, version) != self.access_versions.last_exchange
+        ):
             await asyncio.to_thread(self.access_versions.replace_versions, seen_versions, version)
         if response.ok:
             return content

@@ -18,6 +18,7 @@ from privmm.metadata.records import Chunk, CoordinatorRecord, ExclusionRecord, S
 from privmm.protocol.commands import Message, ShardCommand
 from privmm.protocol.connection import Connection
 from privmm.protocol.counters import Counters
+from privmm.protocol.identity import Identity
 from privmm.protocol.messages import AccessReplica, Heartbeat, Probe
 from privmm.protocol.specs import Run
 from privmm.scheduling.events import JobEvent, ProgressEvent
@@ -37,6 +38,19 @@ class ClusterView(Message, frozen=True):
     revoked_serials: set[str]
     min_worker_count: int = 0
     """What a private job needs."""
+    issue_cutoffs: dict[str, float] = msgspec.field(default_factory=dict)
+    """By worker name, the time before which its keys are revoked, whatever their serials."""
+    assigned_points: dict[str, int] = msgspec.field(default_factory=dict)
+    """By worker name, the points that tokens from the API have fixed."""
+
+    def find_refusal(self, identity: Identity) -> str | None:
+        """Return why this certificate is refused for good."""
+        name, cutoff = identity.name, self.issue_cutoffs.get(identity.name, 0)
+        if not self.revoked_serials.isdisjoint(identity.serials) or 0 < identity.issued_at < cutoff:
+            return f"certificate {identity.serial} is revoked: enrol this worker again"
+        if identity.role == "worker" and self.assigned_points.get(name, identity.point) != identity.point:
+            return f"a provisioner has given {name} another point: use `privmm worker token {name}`"
+        return None
 
 
 class ViewConfirmed(Message, frozen=True):

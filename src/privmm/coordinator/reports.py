@@ -45,7 +45,7 @@ class NodeReport(Reply, frozen=True):
     """Coordinators on one host may share a disk."""
     chunk_free_bytes: int = 0
     """What chunks may still use of it."""
-    serial: str = ""
+    serials: tuple[str, ...] = ()
     """Of the coordinator's certificate."""
 
 
@@ -65,11 +65,11 @@ def _measure_cpu_time() -> float:
     return total_s
 
 
-def _load_serial(credential_directory: Path) -> str:
-    """The status must also work while the credential is being replaced."""
+def load_serials(credential_directory: Path) -> tuple[str, ...]:
+    """Return none while the credential is being replaced."""
     with contextlib.suppress(InvalidInputError):
-        return load_identity(credential_directory).serial
-    return ""
+        return load_identity(credential_directory).serials
+    return ()
 
 
 def create_local_report(context: Context) -> NodeReport:
@@ -105,7 +105,7 @@ def create_local_report(context: Context) -> NodeReport:
         telemetry,
         store.device_id,
         store.measure_writable_bytes(),
-        _load_serial(config.credential_directory),
+        load_serials(config.credential_directory),
     )
 
 

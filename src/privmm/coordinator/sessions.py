@@ -88,6 +88,9 @@ class SessionTable:
     def is_revoked(self, serial: str) -> bool:
         return serial in self._view.revoked_serials
 
+    def find_refusal(self, identity: Identity) -> str | None:
+        return self._view.find_refusal(identity)
+
     def set_view(self, view: ClusterView) -> None:
         self._view = view
         self._unconfirmed_names -= view.excluded_workers
@@ -160,7 +163,7 @@ class SessionTable:
             previous.abort()
         if self.is_excluded(session.identity.name):
             session.send_message(_EXCLUSION_NOTICE)
-        elif not self.is_revoked(session.identity.serial):
+        elif not self.find_refusal(session.identity):
             session.is_active, self.active[session.key] = True, session
             self.listener.add_session(session)
         self._review_session(session)
@@ -174,8 +177,7 @@ class SessionTable:
     def _review_session(self, session: "WorkerSession") -> None:
         """An excluded worker's connection stays open and idle, so it costs no further handshakes."""
         is_excluded = self.is_excluded(session.identity.name)
-        if self.is_revoked(session.identity.serial):
-            reason = f"certificate {session.identity.serial} is revoked: enrol this worker again"
+        if reason := self.find_refusal(session.identity):
             session.refuse(reason, is_final=True, deletes_shares=True)
         elif session.is_active and is_excluded:
             self.deactivate_session(session)

@@ -19,7 +19,12 @@ from privmm.deploy.credentials.tokens import JoinToken
 from privmm.deploy.deployment import CREDENTIAL_DIRECTORY, create_worker_config, get_config_path
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.private_files import create_private_directory, synchronize_path, write_private_file
-from privmm.protocol.access_versions import ACCESS_VERSION_HEADER, AccessVersionStore, write_access_versions
+from privmm.protocol.access_versions import (
+    ACCESS_VERSION_HEADER,
+    AccessVersionStore,
+    create_headers,
+    write_access_versions,
+)
 from privmm.protocol.api import ErrorReply
 from privmm.protocol.certificates import PEM, format_expiry, generate_key, serialize_key, serialize_public_key
 from privmm.protocol.enrollment_api import JOIN_PATH, RENEWAL_PATH, CertificateReply, CertificateRequest
@@ -155,11 +160,9 @@ def _post_request(
     connection = http.client.HTTPSConnection(
         endpoint.host, endpoint.port, timeout=_REQUEST_TIMEOUT_S, context=context
     )
-    seen_versions = versions.load_versions()
+    seen_versions = versions.select_versions()
     with contextlib.closing(connection):
-        connection.request(
-            "POST", path, msgspec.json.encode(body), {ACCESS_VERSION_HEADER: " ".join(seen_versions)}
-        )
+        connection.request("POST", path, msgspec.json.encode(body), create_headers(seen_versions))
         response = connection.getresponse()
         content = response.read()
     if version := response.getheader(ACCESS_VERSION_HEADER):

@@ -6,6 +6,7 @@ import os
 import time
 from collections import defaultdict
 from collections.abc import Collection
+from operator import attrgetter
 
 import msgspec
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from privmm.client import Client
 from privmm.client.transport import NotFoundError
 from privmm.deploy.credentials.registry import IssuedCertificate
 from privmm.deploy.deployment import Deployment
-from privmm.deploy.provisioner import revoke_key
+from privmm.deploy.provisioner import list_keys, revoke_key
 from privmm.errors import InvalidInputError
 from privmm.private_files import lock_file
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
@@ -59,18 +60,56 @@ def revoke_identities(deployment: Deployment, client: Client, role: str, names: 
 
 def revoke_worker(deployment: Deployment, client: Client, name: str) -> list[str]:
     """Revoke the keys of `name`, whether the registry or the API has created them. Return the serials."""
-    serials = revoke_provisioned_keys(client, [name])
-    if not serials or deployment.authority.select_unrevoked_names("worker", [name]):
+    registered = [item for item in _list_registered_keys(deployment) if item.name == name]
+    # A new revocation in the registry covers all earlier keys by itself.
+    issued_before = time.time() if all(item.is_revoked for item in registered) else 0.0
+    serials = revoke_provisioned_keys(client, [name], issued_before)
+    if registered or not serials:
         serials += revoke_identities(deployment, client, "worker", [name])
     return list(dict.fromkeys(serials))
 
 
-def revoke_provisioned_keys(client: Client, names: Collection[str]) -> list[str]:
+def revoke_provisioned_keys(client: Client, names: Collection[str], issued_before: float = 0.0) -> list[str]:
     serials = []
     for name in names:
         with contextlib.suppress(NotFoundError):
-            serials.append(revoke_key(client, name))
+            serials.append(revoke_key(client, name, issued_before=issued_before))
     return serials
+
+
+def _list_registered_keys(deployment: Deployment) -> list[IssuedCertificate]:
+    return [item for item in deployment.authority.list_certificates() if item.role == "worker"]
+
+
+def list_worker_keys(deployment: Deployment, client: Client) -> tuple[list[IssuedCertificate], set[str]]:
+    """Return the registry's keys and the API's, oldest first, and the names of running fleet controllers."""
+    keys, provisioned = _list_registered_keys(deployment), list_keys(client)
+    keys += [
+        IssuedCertificate(
+            "worker",
+            item.name,
+            0,
+            item.serial,
+            math.inf,
+            False,
+            None,
+            item.token_expires_at,
+            None,
+            item.issued_at,
+        )
+        for item in provisioned
+    ]
+    return sorted(keys, key=attrgetter("issued_at")), {
+        item.name for item in provisioned if item.is_controlled
+    }
+
+
+def revoke_workers(deployment: Deployment, client: Client, names: Collection[str]) -> None:
+    provisioned_names = {item.name for item in list_keys(client)}.intersection(names)
+    revoke_identities(
+        deployment, client, "worker", deployment.authority.select_unrevoked_names("worker", names)
+    )
+    revoke_provisioned_keys(client, provisioned_names)
 
 
 def send_revocations(
@@ -141,8 +180,8 @@ def revoke_coordinator(deployment: Deployment, client: Client, name: str, *, is_
 
 
 def renew_workers(deployment: Deployment, client: Client, names: Collection[str], lifetime_s: float) -> None:
-    client.get_policy()
-    deployment.authority.extend_workers(names, time.time() + lifetime_s)
+    provisioned_names = {item.name for item in list_keys(client)}
+    deployment.authority.extend_workers(set(names) - provisioned_names, time.time() + lifetime_s)
     send_revocations(deployment, client)  # A renewal is by name, so a replaced key could fetch it.
     client.renew_workers(list(names), lifetime_s)
 
@@ -162,9 +201,11 @@ def restore_renewals(deployment: Deployment, client: Client) -> None:
             client.renew_workers(names, lifetime_s)
 
 
-def classify_listed_names(deployment: Deployment, listed_names: Collection[str]) -> Reconciliation:
+def classify_listed_names(
+    deployment: Deployment, client: Client, listed_names: Collection[str]
+) -> Reconciliation:
     """Return the part of a plan that needs no worker's state. It revokes nothing."""
-    workers = [item for item in deployment.authority.list_certificates() if item.role == "worker"]
+    workers, _ = list_worker_keys(deployment, client)
     if listed_names and not any(item.name in listed_names for item in workers):
         raise InvalidInputError(
             f"none of the {len(listed_names)} listed names, such as {min(listed_names)!r}, is a worker of "
@@ -183,12 +224,9 @@ def plan_revocations(
     deployment: Deployment, client: Client, plan: Reconciliation, grace_s: float
 ) -> tuple[Reconciliation, list[WorkerInfo]]:
     """Add the unlisted workers to `plan`. Also return the states on which that rests."""
-    unlisted = {
-        item.name: item
-        for item in deployment.authority.list_certificates()
-        if item.role == "worker" and not item.is_revoked
-    }
-    for name in plan.renewed + plan.unusable:
+    keys, controlled_names = list_worker_keys(deployment, client)
+    unlisted = {item.name: item for item in keys if not item.is_revoked}
+    for name in (*plan.renewed, *plan.unusable, *controlled_names):
         unlisted.pop(name, None)
     workers = client.list_workers()
     if unlisted.keys() - {worker.name for worker in workers if worker.state != "offline"}:

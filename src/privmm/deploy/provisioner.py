@@ -9,8 +9,10 @@ from privmm.protocol.certificates import generate_key, serialize_public_key
 from privmm.protocol.identity import CA_FILE_NAME
 from privmm.protocol.provisioning_api import (
     KEY_REVOCATIONS_PATH,
+    KEYS_PATH,
     TOKENS_PATH,
     KeyRevocationRequest,
+    ProvisionedKey,
     TokenReply,
     TokenRequest,
 )
@@ -31,8 +33,12 @@ def create_token(client: Client, name: str, lifetime_s: float, controller_id: st
     )
 
 
-def revoke_key(client: Client, name: str, controller_id: str = "") -> str:
-    """Return the revoked serial. Raise NotFoundError unless `name` has had a token from the API."""
+def list_keys(client: Client) -> list[ProvisionedKey]:
+    return client._connection.request("GET", KEYS_PATH, list[ProvisionedKey])
+
+
+def revoke_key(client: Client, name: str, controller_id: str = "", *, issued_before: float = 0.0) -> str:
+    """Return the revoked serial. Raise NotFoundError if the cluster has no key of `name` to revoke."""
     validate_name(name)
-    body = KeyRevocationRequest(name, controller_id)
+    body = KeyRevocationRequest(name, controller_id, issued_before)
     return client._connection.request("POST", KEY_REVOCATIONS_PATH, str, body)

@@ -1,15 +1,18 @@
 """Records of the privacy policy, revocation and enrollment. Services read the policy with `get_policy`."""
 
+import time
+
 import msgspec
 
 from privmm.config import Policy
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import ExclusionRecord, Record, SharingSetRecord
+from privmm.protocol.enrollment_api import MAX_RENEWAL_S
 from privmm.protocol.operations_api import ErasureState, Revocation
 
 POLICY_NAME = HISTORY_NAME = "cluster"
-MAX_WRITER_COUNT = 128
+MAX_WRITER_COUNT = 512
 LOST_ACCESS_MESSAGE = (
     "the coordinators were restored to before a change of the policy, revocations, exclusions or used "
     "tokens: an operator must repeat the lost revocations and exclusions, and run "
@@ -146,6 +149,12 @@ def _merge_numbers(first: dict[str, int], second: dict[str, int]) -> dict[str, i
 
 def get_access_history(catalog: Catalog) -> AccessHistoryRecord:
     return catalog.get(AccessHistoryRecord, HISTORY_NAME) or AccessHistoryRecord()
+
+
+def may_lack_workers(catalog: Catalog) -> bool:
+    """Whether a rollback, reported or recently confirmed, may have lost the records of valid workers."""
+    history = get_access_history(catalog)
+    return bool(history.lost_numbers) or time.time() < history.confirmed_number / 1e6 + MAX_RENEWAL_S
 
 
 def has_lost_access_changes(catalog: Catalog) -> bool:

@@ -16,6 +16,7 @@ from privmm.config import Policy
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import AccessHistoryRecord, JoinRecord, PolicyRecord
 from privmm.metadata.fleet_records import ProvisionedWorkerRecord
+from privmm.metadata.path_records import DataPathRecord
 from privmm.metadata.records import ExclusionRecord
 from privmm.private_files import write_private_file
 from privmm.protocol.operations_api import Revocation
@@ -38,6 +39,7 @@ class AccessState(msgspec.Struct, frozen=True, kw_only=True):
     """The used tokens that have not expired, by serial."""
     provisioned_workers: dict[str, ProvisionedWorkerRecord] = {}
     policy_record: PolicyRecord | None = None
+    data_path_record: DataPathRecord | None = None
     admitted_policy: Policy | None = None
     coordinator_names: list[str] = []
     """Their files may hold later changes. The configuration lists only the hosts of etcd."""

@@ -1,4 +1,4 @@
-"""The record of the policy's `data_path`. It protects no secret, so it is no part of the access state."""
+"""The record of the policy's `data_path`."""
 
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import Record
@@ -12,6 +12,8 @@ class DataPathRecord(Record, frozen=True, kw_only=True):
 
     PREFIX = "data-paths/"
     data_path: DataPath
+    changed_at: float = 0.0
+    """Orders the copies of this record."""
 
 
 def get_data_path(catalog: Catalog) -> DataPath:

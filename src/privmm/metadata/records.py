@@ -9,10 +9,12 @@ from privmm.config import Endpoint
 from privmm.planning.cost_model import Limit
 from privmm.planning.paths import DIRECT_PATHS, Paths
 from privmm.protocol.counters import Counters as Counters
+from privmm.protocol.enrollment_api import MAX_RENEWAL_S
 from privmm.tolerance import Refusal
 
 JobState = Literal["queued", "running", "succeeded", "failed", "cancelled"]
 QUEUE_NAME = "jobs"
+WORKER_LISTING_S = 7 * 24 * 3600.0
 
 
 class Record(msgspec.Struct, frozen=True, kw_only=True):
@@ -262,6 +264,8 @@ class SeenCoordinatorRecord(Record, frozen=True, kw_only=True):
 
     PREFIX = "seen-coordinators/"
     endpoint: Endpoint
+    serials: tuple[str, ...] = ()
+    """The `Identity.serials` with which it last ran."""
 
 
 class ExclusionRecord(Record, frozen=True, kw_only=True):
@@ -324,6 +328,15 @@ class WorkerRecord(Record, frozen=True, kw_only=True):
     serial: str = ""
     """Of its last certificate. It gives a name to a revocation that has only a serial."""
     certificate_expires_at: float | None = None
+    is_forgotten: bool = False
+
+    def is_listed(self, now: float) -> bool:
+        return not self.is_forgotten and now < self.seen_at + WORKER_LISTING_S
+
+    @property
+    def lapses_at(self) -> float:
+        """Until then, also unlisted, it gives a token that takes the name over its point and earlier key."""
+        return max(self.seen_at, self.certificate_expires_at or 0) + 2 * MAX_RENEWAL_S
 
 
 class AuditRecord(Record, frozen=True, kw_only=True):

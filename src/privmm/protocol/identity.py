@@ -1,8 +1,8 @@
 """Identities in X.509 certificates, and the mutual TLS 1.3 contexts that authenticate them.
 
 A certificate's subject holds the role (OU), the name (CN), the point (serialNumber), a client's role (title)
-and a token's time of issue or a provisioner's limit (dnQualifier). The point is therefore a signed constant
-of a worker's identity, which no message can change.
+and a token's or worker's time of issue or a provisioner's limit (dnQualifier). The point is therefore a
+signed constant of a worker's identity, which no message can change.
 """
 
 import asyncio
@@ -71,7 +71,7 @@ class Identity(msgspec.Struct, frozen=True):
     name_serial: str = ""
     """For NAME_REVOKED_ROLES, the result of `derive_name_serial`. Empty for other roles."""
     issued_at: float = 0.0
-    """Orders the tokens of one worker. It is 0 for other roles, and in tokens of version 0.3.3."""
+    """Orders the tokens and keys of one worker. It is 0 in tokens of version 0.3.3 and keys of 0.4.0."""
     max_worker_count: float = math.inf
     """A provisioner's limit."""
 
@@ -138,7 +138,7 @@ def _parse_identity(certificate: Mapping[str, Any]) -> Identity:
         expires_at,
         client_role,
         name_serial,
-        issued_at=float(qualifier or 0) if role == "token" else 0.0,
+        issued_at=float(qualifier or 0) if role in ("token", "worker") else 0.0,
         max_worker_count=int(qualifier or 0) if client_role == "provisioner" else math.inf,
     )
 

@@ -12,6 +12,7 @@ from privmm.protocol.enrollment_api import CertificateRequest
 
 TOKENS_PATH = "/v1/provisioning/tokens"
 KEY_REVOCATIONS_PATH = "/v1/provisioning/revocations"
+KEYS_PATH = "/v1/provisioning/keys"
 CONTROLLER_PATH = "/v1/provisioning/controller"
 NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}"
 
@@ -38,6 +39,19 @@ class TokenReply(Reply, frozen=True):
 class KeyRevocationRequest(Request, frozen=True):
     name: IdentityName
     controller_id: ControllerId = ""
+    issued_before: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    """From an operator: also revoke the name's keys from before this time that the cluster does not know."""
+
+
+class ProvisionedKey(Reply, frozen=True):
+    """The live key or unused token of a name whose last token came from the API."""
+
+    name: str
+    serial: str
+    issued_at: float
+    token_expires_at: float
+    is_controlled: bool
+    """Whether a running fleet controller renews and revokes it."""
 
 
 class ControllerReport(Request, frozen=True):

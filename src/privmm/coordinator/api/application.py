@@ -97,7 +97,7 @@ def create_api_application(context: Context) -> web.Application:
 
     @web.middleware
     async def exchange_access_versions(request: web.Request, handler: Handler) -> web.StreamResponse:
-        seen_versions = request.headers.get(ACCESS_VERSION_HEADER, "").split()
+        seen_versions = " ".join(request.headers.getall(ACCESS_VERSION_HEADER, ())).split()
         await api.access_versions.check_versions(seen_versions, request[IDENTITY_KEY].name)
         response = await handler(request)
         if not response.prepared and (version := api.access_versions.encode_current_version()):

@@ -5,13 +5,13 @@ import time
 
 import msgspec
 
+from privmm.coordinator.api.credentials import index_coordinator_serials
 from privmm.coordinator.api.matrices import list_visible_matrices
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.history import merge_history
 from privmm.coordinator.control.access.policy import combine_policies, store_policy_record
 from privmm.coordinator.control.access.revocations import add_provisioned_worker, store_exclusions
-from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import (
     POLICY_NAME,
@@ -101,8 +101,8 @@ async def begin_restore(call: Call, backup_id: str, body: RestoreRequest) -> Non
     if not is_restoring(catalog) and (
         serials := body.revoked_serials.difference(catalog.get_all(RevocationRecord))
     ):
-        reports = await gather_reports(call.api.context)
-        if names := sorted(report.coordinator.name for report in reports if report.serial in serials):
+        names_by_serial = await index_coordinator_serials(call.api.context)
+        if names := sorted({names_by_serial[serial] for serial in serials & names_by_serial.keys()}):
             raise ConflictError(
                 f"the backup revokes {', '.join(names)}, which would exit with restored chunks: "
                 "first run `privmm coordinator retire NAME` for each, or restore into a new cluster"

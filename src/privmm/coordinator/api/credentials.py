@@ -8,14 +8,15 @@ import msgspec
 
 from privmm.coordinator.api.monitoring.cluster_status import read_cluster_status
 from privmm.coordinator.api.routing import Call, RouteTable
-from privmm.coordinator.control.access.revocations import store_revocations
+from privmm.coordinator.context import Context
+from privmm.coordinator.control.access.revocations import list_coordinator_names, store_revocations
 from privmm.coordinator.control.access.worker_keys import RENEWAL_BATCH_SIZE, add_renewals
 from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import JoinRecord, RevokedIdentityRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.fleet_records import ProvisionedWorkerRecord
-from privmm.metadata.records import RevocationRecord
+from privmm.metadata.records import RevocationRecord, SeenCoordinatorRecord
 from privmm.metadata.transactions import ConflictError
 from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
@@ -25,15 +26,22 @@ from privmm.protocol.revocation_checks import find_revocation_conflict
 routes = RouteTable()
 
 
+async def index_coordinator_serials(context: Context) -> dict[str, str]:
+    """Return the names of the running and stopped coordinators, by each serial that would revoke one."""
+    serials = {report.coordinator.name: report.serials for report in await gather_reports(context)}
+    names, seen = list_coordinator_names(context.catalog), context.catalog.get_all(SeenCoordinatorRecord)
+    serials = {name: seen[name].serials for name in names & seen.keys()} | serials
+    return {serial: name for name, items in serials.items() for serial in items}
+
+
 async def _name_coordinators(call: Call, revocations: list[Revocation]) -> list[Revocation]:
-    """Identify the running coordinators among bare serials, and refuse one that the cluster cannot lose.
+    """Identify the coordinators among bare serials, and refuse one that the cluster cannot lose.
 
     A revocation with a role comes from the registry, whose command has made this check.
     """
     if all(item.role for item in revocations):
         return revocations
-    reports, etcd = await gather_reports(call.api.context), call.api.context.config.etcd
-    names_by_serial = {report.serial: report.coordinator.name for report in reports}
+    names_by_serial, etcd = await index_coordinator_serials(call.api.context), call.api.context.config.etcd
     stored = (record.revocation for record in call.api.catalog.get_all(RevokedIdentityRecord).values())
     revoked_names, named = {item.name for item in stored if item.role == "coordinator"}, []
     for item in revocations:

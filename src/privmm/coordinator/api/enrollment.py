@@ -15,13 +15,12 @@ from msgspec.structs import replace
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.history import commit_join
-from privmm.coordinator.control.access.worker_keys import revoke_keys
+from privmm.coordinator.control.access.worker_keys import get_issue_cutoffs, revoke_keys
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_records import (
     LOST_ACCESS_MESSAGE,
     JoinRecord,
     RenewalRecord,
-    RevokedIdentityRecord,
     has_lost_access_changes,
 )
 from privmm.metadata.fleet_records import ProvisionedWorkerRecord
@@ -72,8 +71,7 @@ def _check_token_is_current(transaction: Transaction, token: Identity) -> None:
         item.issued_at for item in catalog.get_all(JoinRecord).values() if item.worker_name == name
     ]
     if token.issued_at:
-        revocations = (record.revocation for record in catalog.get_all(RevokedIdentityRecord).values())
-        issue_times += [item.tokens_before for item in revocations if item.name == name]
+        issue_times.append(get_issue_cutoffs(catalog).get(name, 0))
     serials = [token.serial]
     if provisioned := transaction.get(ProvisionedWorkerRecord, name):
         issue_times.append(provisioned.issued_at)
@@ -141,7 +139,7 @@ async def join_worker(call: Call, body: CertificateRequest) -> CertificateReply:
 
     join = await commit_join(call.api.catalog, build)
     await call.api.access_state.save_state()  # The token stays used after the loss of the metadata store.
-    subject = create_subject("worker", token.name, join.point or token.point)
+    subject = create_subject("worker", token.name, join.point or token.point, qualifier=token.issued_at)
     return CertificateReply(
         signer.sign_certificate(subject, join.joined_at + WORKER_LIFETIME_S, token.serial)
     )
@@ -158,7 +156,7 @@ async def fetch_renewal(call: Call, body: CertificateRequest) -> CertificateRepl
             return CertificateReply(None)
         if record.certified_until != record.expires_at:
             transaction.put(worker.name, replace(record, certified_until=record.expires_at))
-        subject = create_subject("worker", worker.name, worker.point)
+        subject = create_subject("worker", worker.name, worker.point, qualifier=worker.issued_at)
         return CertificateReply(
             WorkerSigner(call, body).sign_certificate(subject, record.expires_at, worker.serial)
         )

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from privmm.chunks.owners import get_owner_index
 from privmm.coordinator.api.matrices import mark_deleted
 from privmm.coordinator.api.routing import ApiState
+from privmm.coordinator.reports import load_serials
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
@@ -45,7 +46,6 @@ REQUEST_SWEEP_INTERVAL_S = 30.0
 """Moving the horizon makes the API transactions in flight start again, so it happens rarely."""
 IDLE_INTERVAL_S = 5.0
 WORKER_REFRESH_S = 6 * 3600.0
-WORKER_RETENTION_S = 7 * 24 * 3600.0
 MAX_AUDIT_RECORD_COUNT = 50_000
 
 logger = logging.getLogger(__name__)
@@ -53,12 +53,13 @@ logger = logging.getLogger(__name__)
 
 async def run_housekeeping(api: ApiState) -> None:
     """Run after a change of a record, at the next expiry of a matrix or job, or after IDLE_INTERVAL_S."""
-    changed, swept_at = asyncio.Event(), 0.0
+    changed, swept_at, config = asyncio.Event(), 0.0, api.context.config
     api.catalog.subscribe(lambda *_: changed.set())
     while True:
         await asyncio.sleep(MIN_INTERVAL_S)
         try:
-            await record_seen_nodes(api.catalog, api.context.get_telemetry())
+            serials = {config.name: load_serials(config.credential_directory)}
+            await record_seen_nodes(api.catalog, api.context.get_telemetry(), serials)
             if api.context.membership.is_leader:
                 await remove_obsolete_records(api)
                 if time.monotonic() > swept_at + REQUEST_SWEEP_INTERVAL_S:
@@ -82,7 +83,9 @@ def _get_sleep_duration(api: ApiState) -> float:
     return max(0.0, min(IDLE_INTERVAL_S, next_expiry_at - time.time()))
 
 
-async def record_seen_nodes(catalog: Catalog, telemetry: Telemetry) -> None:
+async def record_seen_nodes(
+    catalog: Catalog, telemetry: Telemetry, own_serials: Mapping[str, tuple[str, ...]]
+) -> None:
     now = time.time()
     writes: list[tuple[RecordKey, Record]] = [
         (
@@ -98,6 +101,7 @@ async def record_seen_nodes(catalog: Catalog, telemetry: Telemetry) -> None:
         if (record := catalog.get(WorkerRecord, name)) is None
         or record.seen_at + WORKER_REFRESH_S < now
         or record.serial != report.serial
+        or record.is_forgotten
     ]
     for name, departed_at in telemetry.departure_times.items():
         if (
@@ -107,8 +111,9 @@ async def record_seen_nodes(catalog: Catalog, telemetry: Telemetry) -> None:
         ):
             writes.append(((WorkerRecord, name), replace(record, seen_at=departed_at)))
     for name, coordinator in catalog.get_all(CoordinatorRecord).items():
-        seen = SeenCoordinatorRecord(endpoint=coordinator.endpoint)
-        if catalog.get(SeenCoordinatorRecord, name) != seen:
+        stored = catalog.get(SeenCoordinatorRecord, name)
+        serials = own_serials.get(name) or (stored.serials if stored else ())
+        if stored != (seen := SeenCoordinatorRecord(endpoint=coordinator.endpoint, serials=serials)):
             writes.append(((SeenCoordinatorRecord, name), seen))
     for start in range(0, len(writes), MAX_TRANSACTION_OPERATIONS):
         await catalog.transact({}, dict(writes[start : start + MAX_TRANSACTION_OPERATIONS]))
@@ -185,7 +190,7 @@ def _find_expired_records(api: ApiState, now: float) -> Iterator[RecordKey]:
     catalog = api.catalog
     yield from ((JobRecord, name) for name, expires_at in api.jobs.expiry_times.items() if expires_at < now)
     for name, worker in catalog.get_all(WorkerRecord).items():
-        if worker.seen_at + WORKER_RETENTION_S < now and catalog.get(ExclusionRecord, name) is None:
+        if worker.lapses_at < now and catalog.get(ExclusionRecord, name) is None:
             yield WorkerRecord, name
     for record_type in (AuditRecord, DataAuditRecord):
         names = catalog.get_all(record_type).keys()  # In the order in which they were stored.

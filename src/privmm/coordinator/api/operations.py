@@ -17,11 +17,12 @@ from privmm.coordinator.api.monitoring.cluster_status import (
 )
 from privmm.coordinator.api.routing import ApiState, Call, NotFoundError, RouteTable, project_record
 from privmm.coordinator.control.access import exclusions
+from privmm.coordinator.control.access.history import add_version, read_history
+from privmm.coordinator.control.access.worker_keys import is_possible_worker
 from privmm.coordinator.control.membership.registration import find_leader
 from privmm.coordinator.control.membership.resignation import EPOCH_PATH
 from privmm.coordinator.reports import NodeReport, gather_worker_reports
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.access_records import get_exclusion_id
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import (
@@ -54,15 +55,15 @@ routes = RouteTable()
 _read_worker_reports = partial(read_reports, gather=gather_worker_reports)
 
 
-async def _require_worker(api: ApiState, name: str) -> WorkerInfo:
-    """Only a worker that the metadata store does not list yet needs an answer from the leader."""
+async def _require_worker(api: ApiState, name: str) -> WorkerInfo | None:
+    """Return None for an unlisted worker. Only one that the store does not know needs the leader's answer."""
     reports = await read_reports(api)
-    if not (api.catalog.get(WorkerRecord, name) or api.catalog.get(ExclusionRecord, name)):
-        reports = await _read_worker_reports(api)
-    for worker in describe_workers(api.catalog, reports):
-        if worker.name == name:
-            return worker
-    raise NotFoundError(f"no worker named {name!r} has connected: use a name from the worker list")
+    is_known = is_possible_worker(api.catalog, name) or api.catalog.get(ExclusionRecord, name)
+    workers = describe_workers(api.catalog, reports if is_known else await _read_worker_reports(api))
+    worker = next((item for item in workers if item.name == name), None)
+    if not (worker or is_known):
+        raise NotFoundError(f"no worker named {name!r} has connected: use a name from the worker list")
+    return worker
 
 
 async def _read_settled_reports(api: ApiState) -> list[NodeReport]:
@@ -127,8 +128,9 @@ async def exclude_worker(call: Call, name: str, body: ExcludeRequest) -> None:
     """Exclude a worker on every coordinator until it is reinstated."""
     await _require_worker(call.api, name)
     record = ExclusionRecord(worker_name=name, excluded_at=time.time(), evidence=body.reason)
-    await exclusions.exclude_worker(call.api.catalog, record, call.actor, call.get_attempt())
-    await call.api.access_state.save_state()
+    await call.commit_access_change(
+        partial(exclusions.add_audited_exclusion, record=record, actor=call.actor)
+    )
 
 
 @routes.add("POST", "/v1/workers/{name}/reinstate")
@@ -136,13 +138,12 @@ async def reinstate_worker(call: Call, name: str, body: ReinstateRequest) -> Non
     """End a worker's exclusion, if it has one."""
     # A fleet controller revokes an excluded worker's key, and gives it no new one until this call.
     is_provisioned = call.api.catalog.get(ProvisionedWorkerRecord, name) is not None
-    if (await _require_worker(call.api, name)).is_revoked and not is_provisioned:
+    if (worker := await _require_worker(call.api, name)) and worker.is_revoked and not is_provisioned:
         raise ConflictError(
             f"the certificate of worker {name!r} is revoked, which a reinstatement does not undo: "
             "first let it join with a new token from `privmm worker token`"
         )
-    await exclusions.reinstate_worker(call.api.catalog, name, call.actor, call.get_attempt(), body.reason)
-    await call.api.access_state.save_state()
+    await call.commit_access_change(partial(exclusions.end_exclusion, name, call.actor, body.reason))
 
 
 @routes.add("POST", "/v1/workers/forget")
@@ -162,17 +163,20 @@ async def forget_workers(call: Call, body: ForgetRequest) -> list[str]:
             raise ConflictError(f"worker {name!r} is {state}: {remedy} before you forget it")
 
     def build(batch: list[str], transaction: Transaction) -> None:
+        for name in revoked_names.intersection(batch):
+            exclusions.end_exclusion(name, None, "", transaction)
+        if transaction.writes:
+            add_version(transaction, read_history(transaction))
         for name in batch:
-            if transaction.get(WorkerRecord, name):
-                transaction.delete(WorkerRecord, name)
-            if name in revoked_names and (exclusion := transaction.get(ExclusionRecord, name)):
-                exclusions.add_reinstatement(transaction, get_exclusion_id(exclusion))
+            if (record := transaction.get(WorkerRecord, name)) and not record.is_forgotten:
+                transaction.put(name, replace(record, is_forgotten=True))
         if transaction.writes:
             subject = f"{len(batch)} workers"
             exclusions.append_audit_record(transaction, "forget", subject, call.actor, ", ".join(batch))
 
     starts = range(0, len(names), _FORGET_BATCH_SIZE)
     await call.commit_in_steps(partial(build, names[start : start + _FORGET_BATCH_SIZE]) for start in starts)
+    await call.api.access_state.save_state()
     return names
 
 

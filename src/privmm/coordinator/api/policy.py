@@ -8,14 +8,19 @@ import msgspec
 from privmm.config import Policy
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
-from privmm.coordinator.control.access.history import add_version, commit_access_change, read_history
-from privmm.coordinator.control.access.policy import combine_policies, describe_changes, store_policy_record
+from privmm.coordinator.control.access.history import add_version, read_history
+from privmm.coordinator.control.access.policy import (
+    combine_policies,
+    describe_changes,
+    store_data_path,
+    store_policy_record,
+)
 from privmm.coordinator.control.jobs.holders import WITNESS_PATH, delete_sharings
 from privmm.errors import InvalidInputError
 from privmm.metadata import access_records
 from privmm.metadata.access_records import HISTORY_NAME, POLICY_NAME, PolicyRecord, is_below_policy
 from privmm.metadata.path_records import DATA_PATH_NAME, DataPathRecord, get_data_path
-from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
+from privmm.metadata.transactions import ConflictError, Transaction, read_outcome
 from privmm.protocol.operations_api import ClusterPolicy, PolicyChange
 
 routes = RouteTable()
@@ -64,31 +69,27 @@ async def set_policy(call: Call, body: PolicyChange) -> ClusterPolicy:
         if new != old:
             changed_at = max(time.time(), stored.dated_at + 1 if stored else 0)
             store_policy_record(transaction, PolicyRecord(policy=new, changed_at=changed_at), call.actor)
+        path = transaction.get(DataPathRecord, DATA_PATH_NAME)
+        if body.data_path is not msgspec.UNSET and not (path and path.data_path == body.data_path):
+            changed_at = max(time.time(), path.changed_at + 1e-3 if path else 0)
+            record = DataPathRecord(data_path=body.data_path, changed_at=changed_at)
+            store_data_path(transaction, record, call.actor)
         return new
 
-    def store_data_path(transaction: Transaction) -> None:
-        stored = transaction.get(DataPathRecord, DATA_PATH_NAME)
-        if body.data_path is not msgspec.UNSET and stored != DataPathRecord(data_path=body.data_path):
-            transaction.put(DATA_PATH_NAME, DataPathRecord(data_path=body.data_path))
-            append_audit_record(
-                transaction, "set_policy", POLICY_NAME, call.actor, f"data_path to {body.data_path}"
-            )
-
-    policy = await commit_access_change(catalog, build, call.get_attempt())
-    await call.api.access_state.save_state()
+    policy = await call.commit_access_change(build)
     await delete_sharings(catalog, lambda record: is_below_policy(record, access_records.get_policy(catalog)))
-    await run_transaction(catalog, store_data_path)
     return _describe_policy(policy, call)
 
 
 @routes.add("POST", "/v1/access/confirm")
 async def confirm_access(call: Call) -> None:
     """Accept the present revocations, exclusions and used tokens, and so resume a restored cluster."""
+    received_number, attempt = time.time_ns() // 1000, call.get_attempt()
 
     def build(transaction: Transaction) -> None:
-        if (history := read_history(transaction)).lost_numbers:
+        history, is_answered = read_history(transaction), attempt and read_outcome(transaction, attempt)
+        if history.lost_numbers or (history.confirmed_number < received_number - 1 and not is_answered):
             add_version(transaction, history, accepts_losses=True)
             append_audit_record(transaction, "confirm_access", HISTORY_NAME, call.actor)
 
-    await call.commit(build)
-    await call.api.access_state.save_state()
+    await call.commit_access_change(build)

@@ -13,11 +13,13 @@ from privmm.coordinator.api.monitoring.cluster_status import describe_workers, r
 from privmm.coordinator.api.operations import RECONNECTION_PERIOD_S
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
-from privmm.coordinator.control.access.history import commit_access_change
+from privmm.coordinator.control.access.revocations import add_revocations
 from privmm.coordinator.control.access.worker_keys import (
     RENEWAL_BATCH_SIZE,
     add_renewals,
     choose_point,
+    get_issue_cutoffs,
+    is_possible_worker,
     list_counted_names,
     revoke_keys,
 )
@@ -28,16 +30,19 @@ from privmm.metadata.records import CoordinatorRecord, ExclusionRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.certificates import PEM
-from privmm.protocol.enrollment_api import WORKER_LIFETIME_S
+from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
 from privmm.protocol.identity import TOKEN_TITLE, create_subject
+from privmm.protocol.operations_api import Revocation
 from privmm.protocol.provisioning_api import (
     CONTROLLER_PATH,
     KEY_REVOCATIONS_PATH,
+    KEYS_PATH,
     TOKENS_PATH,
     ControllerReport,
     FleetView,
     KeyRevocationRequest,
     ManagedWorker,
+    ProvisionedKey,
     TokenReply,
     TokenRequest,
 )
@@ -45,6 +50,10 @@ from privmm.protocol.provisioning_api import (
 _CONTROLLER_LEASE_S = 60.0
 
 routes = RouteTable()
+
+
+def _derive_serial(content: bytes) -> str:
+    return f"{int.from_bytes(hashlib.sha256(content).digest()[:19]):x}"
 
 
 def _check_controller(call: Call, transaction: Transaction, controller_id: str) -> None:
@@ -58,7 +67,7 @@ async def create_token(call: Call, body: TokenRequest) -> TokenReply:
     """Certify a single-use join token. A known name keeps its point and exclusion, and loses its keys."""
     caller, signer, catalog = call.request[IDENTITY_KEY], WorkerSigner(call, body), call.api.catalog
     # A retry finds its own record by this serial.
-    serial = f"{int.from_bytes(hashlib.sha256(body.name.encode() + body.public_key).digest()[:19]):x}"
+    serial = _derive_serial(body.name.encode() + body.public_key)
 
     def build(transaction: Transaction) -> ProvisionedWorkerRecord:
         old, now = transaction.get(ProvisionedWorkerRecord, body.name), time.time()
@@ -66,7 +75,6 @@ async def create_token(call: Call, body: TokenRequest) -> TokenReply:
             return old
         if has_lost_access_changes(catalog):
             raise ClusterUnavailableError(LOST_ACCESS_MESSAGE)
-        call.compare_admission(transaction)
         _check_controller(call, transaction, body.controller_id)
         names, records = list_counted_names(catalog, caller.name), catalog.get_all(ProvisionedWorkerRecord)
         if body.name in names:  # A reinstatement can put the count over the limit. Live keys stay within it.
@@ -80,7 +88,7 @@ async def create_token(call: Call, body: TokenRequest) -> TokenReply:
         record = ProvisionedWorkerRecord(
             point=choose_point(catalog, body.name),
             serial=serial,
-            issued_at=changed_at,
+            issued_at=max(changed_at, get_issue_cutoffs(catalog).get(body.name, 0)),
             token_expires_at=now + body.lifetime_s,
             changed_at=changed_at,
             provisioner=caller.name,
@@ -93,8 +101,7 @@ async def create_token(call: Call, body: TokenRequest) -> TokenReply:
         append_audit_record(transaction, "create_token", body.name, caller.name)
         return record
 
-    record = await commit_access_change(catalog, build, call.get_attempt())
-    await call.api.access_state.save_state()
+    record = await call.commit_access_change(build)
     subject = create_subject("worker", body.name, record.point, TOKEN_TITLE, record.issued_at)
     return TokenReply(
         signer.sign_certificate(subject, record.token_expires_at, serial),
@@ -107,20 +114,43 @@ async def create_token(call: Call, body: TokenRequest) -> TokenReply:
 async def revoke_worker_key(call: Call, body: KeyRevocationRequest) -> str:
     """Revoke the key or token of a name that a provisioner has admitted, and return its serial."""
     is_operator = call.request[IDENTITY_KEY].client_role != "provisioner"
+    cutoff = body.issued_before if is_operator else 0.0
+    cutoff_serial = _derive_serial(f"{body.name}/{cutoff!r}".encode())
 
     def build(transaction: Transaction) -> str:
         _check_controller(call, transaction, body.controller_id)
         record = transaction.get(ProvisionedWorkerRecord, body.name)
-        if record is None or not (is_operator or record.provisioner == call.actor):
+        is_permitted = record is not None and (is_operator or record.provisioner == call.actor)
+        if not (is_permitted or (cutoff and is_possible_worker(transaction.catalog, body.name))):
             raise NotFoundError(f"{body.name!r} has no token from {call.actor}")
         revoke_keys(transaction, body.name, call.actor)
-        if is_operator and record.certified_until:
+        if cutoff:
+            revocation = Revocation(cutoff_serial, "worker", body.name, cutoff + 2 * MAX_RENEWAL_S, cutoff)
+            add_revocations([revocation], call.actor, transaction)
+        if is_operator and record and record.certified_until:
             transaction.put(body.name, record.update(certified_until=0.0))
-        return record.serial
+        return record.serial if record else cutoff_serial
 
-    serial = await commit_access_change(call.api.catalog, build, call.get_attempt())
-    await call.api.access_state.save_state()
-    return serial
+    return await call.commit_access_change(build)
+
+
+@routes.add("GET", KEYS_PATH)
+async def list_provisioned_keys(call: Call) -> list[ProvisionedKey]:
+    """List the live keys and unused tokens that the API has created."""
+    await call.api.catalog.synchronize()
+    catalog, now = call.api.catalog, time.time()
+    controllers = {name for name, item in catalog.get_all(ControllerRecord).items() if item.expires_at > now}
+    return [
+        ProvisionedKey(
+            name,
+            item.serial,
+            item.issued_at,
+            item.token_expires_at,
+            item.is_managed and item.provisioner in controllers,
+        )
+        for name, item in catalog.get_all(ProvisionedWorkerRecord).items()
+        if item.provisioner and item.has_live_key(catalog, now)
+    ]
 
 
 async def _renew_lease(call: Call, body: ControllerReport) -> None:

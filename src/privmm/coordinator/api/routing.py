@@ -14,9 +14,11 @@ import msgspec
 from aiohttp import web
 
 from privmm.chunks.concurrency import FrameLimiter
+from privmm.chunks.copies import COPIES_PATH
 from privmm.coordinator.api.job_lookup import JobLookup
 from privmm.coordinator.api.monitoring.workload import WorkloadMeter
 from privmm.coordinator.context import Context
+from privmm.coordinator.control.access.history import commit_access_change
 from privmm.coordinator.control.access.revocations import AccessStateWriter
 from privmm.coordinator.control.access.versions import VersionChecker
 from privmm.errors import ClusterUnavailableError, InvalidInputError
@@ -39,7 +41,7 @@ JSON = "application/json"
 MAX_STREAM_COUNT = 4
 _SLICE_LENGTH = 1000
 """The records that a listing converts between turns of the event loop, which also renews the lease."""
-_READ_PATHS = ("/v1/wait", "/v1/copies", "/v1/consumers/{consumer_id}")
+_READ_PATHS = ("/v1/wait", COPIES_PATH, "/v1/consumers/{consumer_id}")
 """The POST routes that change no data."""
 
 HandlerT = TypeVar("HandlerT", bound=Callable[..., Awaitable[Any]])
@@ -126,11 +128,18 @@ class Call:
             raise ClusterUnavailableError(LOST_ACCESS_MESSAGE)
 
     async def commit(self, build: Callable[[Transaction], ResultT]) -> ResultT:
-        def check_and_build(transaction: Transaction) -> ResultT:
-            self.check_restore()
-            return build(transaction)
+        """Commit under the request's fence, and only while the caller is admitted."""
+        return await run_transaction(self.api.catalog, partial(self._admit, build), self.get_attempt())
 
-        return await run_transaction(self.api.catalog, check_and_build, self.get_attempt())
+    async def commit_access_change(self, build: Callable[[Transaction], ResultT]) -> ResultT:
+        """Like `commit`, with an access version. Return once the change also outlasts the metadata store."""
+        result = await commit_access_change(self.api.catalog, partial(self._admit, build), self.get_attempt())
+        await self.api.access_state.save_state()
+        return result
+
+    def _admit(self, build: Callable[[Transaction], ResultT], transaction: Transaction) -> ResultT:
+        self.compare_admission(transaction)
+        return build(transaction)
 
     async def map_slices(
         self,
@@ -174,7 +183,7 @@ class Call:
                 raise ConflictError(ANSWERED_MESSAGE)
 
         for build in builds:
-            await run_transaction(self.api.catalog, partial(build_step, build))
+            await run_transaction(self.api.catalog, partial(self._admit, partial(build_step, build)))
         await self.commit(lambda _: None)
 
 
@@ -214,7 +223,9 @@ class Route:
         except (msgspec.DecodeError, UnicodeError, RecursionError, web.RequestPayloadError) as error:
             raise InvalidInputError(f"invalid request: {str(error)[:300]}") from error
         is_write = self.method != "GET" and self.path not in _READ_PATHS
-        if is_write and not self.compares_admission:
+        if (is_write and not self.compares_admission) or (
+            self.path == COPIES_PATH and not call.is_from_coordinator
+        ):
             await call.check_revocation()
         try:
             reply = await self.handler(call, **arguments)

@@ -14,6 +14,7 @@ from privmm.coordinator import messages
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.access.access_replicas import AccessReplicator
 from privmm.coordinator.control.access.exclusions import exclude_worker
+from privmm.coordinator.control.access.worker_keys import get_issue_cutoffs
 from privmm.coordinator.control.children import Child
 from privmm.coordinator.control.jobs import job_records
 from privmm.coordinator.control.jobs.dispatcher import Dispatcher
@@ -28,9 +29,10 @@ from privmm.coordinator.shard.peer_monitor import PeerMonitor
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, SilenceLimit
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.access_records import POLICY_NAME, PolicyRecord, get_policy
+from privmm.metadata.access_records import POLICY_NAME, PolicyRecord, RevokedIdentityRecord, get_policy
 from privmm.metadata.access_state import AccessState
 from privmm.metadata.backup_records import RestoreRecord
+from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import (
     CoordinatorRecord,
     ExclusionRecord,
@@ -74,7 +76,8 @@ class Supervisor:
         self._reports: dict[Child, messages.ShardReport] = {}
         self._deleted_set_ids: list[str] = []
         self._sent_names: dict[type[Record], set[str]] = {}
-        """The revocations and exclusions of the last view."""
+        """The revocations, exclusions and provisioned names of the last view."""
+        self._sent_cutoffs: dict[str, float] = {}
         self._access_replicator = AccessReplicator(
             config, context.catalog, lambda: context.membership.is_leader
         )
@@ -168,7 +171,10 @@ class Supervisor:
         sent_names = self._sent_names.get(record_type)
         if sent_names is not None and (name in sent_names) == (record is not None):
             return  # Each view holds all serials, so one for each record would overflow the send buffers.
-        if record_type in (CoordinatorRecord, ExclusionRecord, RevocationRecord, RestoreRecord, PolicyRecord):
+        if isinstance(record, RevokedIdentityRecord):
+            if record.revocation.tokens_before > self._sent_cutoffs.get(record.revocation.name, 0):
+                self._send_view()
+        elif sent_names is not None or record_type in (CoordinatorRecord, RestoreRecord, PolicyRecord):
             self._send_view()
         elif record_type is SharingSetRecord and record is None:
             if not self._deleted_set_ids:
@@ -188,6 +194,8 @@ class Supervisor:
             set(catalog.get_all(ExclusionRecord)),
             set(catalog.get_all(RevocationRecord)),
             self._get_min_worker_count(),
+            get_issue_cutoffs(catalog),
+            {name: record.point for name, record in catalog.get_all(ProvisionedWorkerRecord).items()},
         )
 
     def _get_min_worker_count(self) -> int:
@@ -200,7 +208,12 @@ class Supervisor:
         context.chunks.set_coordinators(view.coordinators)
         for child in self._children:
             child.send_message(view)
-        self._sent_names = {RevocationRecord: view.revoked_serials, ExclusionRecord: view.excluded_workers}
+        self._sent_cutoffs = view.issue_cutoffs
+        self._sent_names = {
+            RevocationRecord: view.revoked_serials,
+            ExclusionRecord: view.excluded_workers,
+            ProvisionedWorkerRecord: set(view.assigned_points),
+        }
         epoch = view.epoch if view.leader and view.leader.name == context.config.name else 0
         if epoch != self._epoch:
             _logger.info(

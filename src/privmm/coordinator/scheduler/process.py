@@ -63,7 +63,7 @@ class SchedulerProcess:
 
     def _create_protocol(self, identity: Identity) -> asyncio.BaseProtocol | None:
         table, term = self._registrations.table, self._get_serving_term()
-        if term and identity.role == "coordinator" and not table.is_revoked(identity.serial):
+        if term and identity.role == "coordinator" and not table.find_refusal(identity):
             return term.create_shard_connection(identity)
         return WorkerSession(table) if identity.role == "worker" else None
 

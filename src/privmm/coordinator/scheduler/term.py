@@ -112,7 +112,7 @@ class Term:
                     for index in range(item.shard_count)
                 }
                 for connection in list(self._shards.connections.values()):
-                    if connection.identity.serial in message.revoked_serials:
+                    if message.find_refusal(connection.identity):
                         self._shards.remove_connection(connection)
             case AccessReplica():
                 self._workers.set_access_replica(message)

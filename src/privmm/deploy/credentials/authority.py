@@ -296,17 +296,17 @@ class CertificateAuthority:
             raise InvalidInputError(f"role={role!r} is invalid: use one of {', '.join(_ROLES)}")
         validate_name(name)
         key, point = generate_key(), registry.register_identity(role, name, point)
-        if role == "worker":
-            registry.revoke_identity(role, name)
+        qualifier = registry.revoke_identity(role, name) if role == "worker" else max_worker_count
         title = client_role if role == "client" else None
         certificate = self._signer.sign_certificate(
-            create_subject(role, name, point, title, max_worker_count),
+            create_subject(role, name, point, title, qualifier),
             key.public_key(),
             time.time() + get_lifetime_s(role, lifetime_days),
             is_server=role in _SERVER_ROLES,
             hosts=hosts,
         )
-        registry.add_certificate(issued := _describe_certificate(certificate, role, name, point, title))
+        issued = _describe_certificate(certificate, role, name, point, title)
+        registry.add_certificate(replace(issued, issued_at=qualifier) if role == "worker" else issued)
         return issued, {
             CA_FILE_NAME: self.certificate.public_bytes(PEM),
             KEY_FILE_NAME: serialize_key(key),

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Container, Iterator, Sequence
 from typing import Any, get_args
@@ -93,7 +94,8 @@ def describe_workers(catalog: Catalog, reports: Sequence[NodeReport]) -> list[Wo
     revoked_names.update(name for name, item in seen.items() if catalog.get(RevocationRecord, item.serial))
     revoked_names -= _find_joined_workers(catalog)
     workers = []
-    for name in sorted({*connected, *seen, *excluded}, key=lambda name: (len(name), name)):
+    listed_names = (name for name, record in seen.items() if record.is_listed(time.time()))
+    for name in sorted({*connected, *listed_names, *excluded}, key=lambda name: (len(name), name)):
         report, record, exclusion = connected.get(name), seen.get(name), excluded.get(name)
         fields: dict[str, Any] = {"name": name, "state": "offline", "point": 0}
         if record:
@@ -272,7 +274,7 @@ async def read_reports(
     reports = await gather(api.context)
     for report in reports:
         with contextlib.suppress(ClusterUnavailableError):  # A full store can still be described.
-            await record_seen_nodes(api.catalog, report.telemetry)
+            await record_seen_nodes(api.catalog, report.telemetry, {report.coordinator.name: report.serials})
     return reports
 
 

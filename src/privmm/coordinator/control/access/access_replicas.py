@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.access.exclusions import add_exclusion
 from privmm.coordinator.control.access.history import merge_history, read_history
-from privmm.coordinator.control.access.policy import tighten_policy
+from privmm.coordinator.control.access.policy import store_data_path, tighten_policy
 from privmm.coordinator.control.access.revocations import (
     SAVED_TYPES,
     find_unconfirmed_holders,
@@ -149,6 +149,7 @@ class AccessReplicator:
     def _finish_merge(self, state: AccessState, transaction: Transaction) -> None:
         is_lost = not read_history(transaction).includes_versions(state.history.numbers)
         tighten_policy(transaction, state.policy_record, self._name, is_lost)
+        store_data_path(transaction, state.data_path_record, self._name)
         merge_history(transaction, state.history)
 
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:

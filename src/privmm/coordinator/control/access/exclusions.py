@@ -8,7 +8,7 @@ from privmm.coordinator.control.access.history import commit_access_change
 from privmm.metadata.access_records import ReinstatementRecord, get_exclusion_id
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import AuditRecord, ExclusionRecord
-from privmm.metadata.transactions import Attempt, Transaction
+from privmm.metadata.transactions import Transaction
 
 
 def append_audit_record(
@@ -52,18 +52,11 @@ def add_reinstatement(
         transaction.put(exclusion_id, ReinstatementRecord())
 
 
-async def exclude_worker(
-    catalog: Catalog, record: ExclusionRecord, actor: str = "verification", attempt: Attempt | None = None
-) -> None:
+def end_exclusion(name: str, actor: str | None, reason: str, transaction: Transaction) -> None:
+    if record := transaction.get(ExclusionRecord, name):
+        add_reinstatement(transaction, get_exclusion_id(record), actor, reason)
+
+
+async def exclude_worker(catalog: Catalog, record: ExclusionRecord) -> None:
     """Store `record` and its audit entry atomically. An existing exclusion keeps its evidence."""
-    await commit_access_change(catalog, partial(add_audited_exclusion, record=record, actor=actor), attempt)
-
-
-async def reinstate_worker(
-    catalog: Catalog, name: str, actor: str, attempt: Attempt | None = None, reason: str = ""
-) -> None:
-    def build(transaction: Transaction) -> None:
-        if record := transaction.get(ExclusionRecord, name):
-            add_reinstatement(transaction, get_exclusion_id(record), actor, reason)
-
-    await commit_access_change(catalog, build, attempt)
+    await commit_access_change(catalog, partial(add_audited_exclusion, record=record, actor="verification"))

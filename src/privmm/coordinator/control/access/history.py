@@ -11,12 +11,18 @@ from privmm.metadata.access_records import HISTORY_NAME, AccessHistoryRecord
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.transactions import Attempt, ResultT, Transaction, run_transaction
 
+_MAX_WRITER_PAUSE_S = 60.0
 
-@dataclass(frozen=True)
+
+@dataclass
 class _Writer:
-    """One coordinator process. It stops when its store goes back, so its versions form one sequence."""
+    """One coordinator process. It stops when its store goes back, so its versions form one sequence.
 
-    id: str = field(default_factory=lambda: secrets.token_hex(6))
+    A snapshot that resumes its memory would continue that sequence, so it takes a new ID after each pause.
+    """
+
+    id: str = ""
+    written_at: float = 0.0
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     """All changes write one record, so n concurrent ones would need n^2 / 2 attempts."""
     join_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -37,7 +43,10 @@ def add_version(transaction: Transaction, history: AccessHistoryRecord, accepts_
     """Store `history` with a new version. The clock puts its number above those of unreported losses."""
     known_numbers = [history.horizon, *history.numbers.values(), *history.lost_numbers.values()]
     number = max(time.time_ns() // 1000, max(known_numbers) + 1)
-    numbers = {_get_writer(transaction.catalog).id: number}
+    writer = _get_writer(transaction.catalog)
+    if abs(time.time() - writer.written_at) > _MAX_WRITER_PAUSE_S:
+        writer.id = secrets.token_hex(6)
+    writer.written_at, numbers = time.time(), {writer.id: number}
     change = AccessHistoryRecord(numbers=numbers, confirmed_number=number - 1 if accepts_losses else 0)
     transaction.put(HISTORY_NAME, history.merge(change))
 
@@ -49,7 +58,7 @@ async def commit_access_change(
 
     def build_with_version(transaction: Transaction) -> ResultT:
         result = build(transaction)
-        if transaction.writes:
+        if transaction.writes and (AccessHistoryRecord, HISTORY_NAME) not in transaction.writes:
             add_version(transaction, read_history(transaction))
         return result
 

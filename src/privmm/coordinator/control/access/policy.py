@@ -16,6 +16,7 @@ from privmm.metadata.access_records import (
     get_policy,
 )
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.path_records import DATA_PATH_NAME, DataPathRecord
 from privmm.metadata.records import (
     CoordinatorRecord,
     InventoryRecord,
@@ -80,6 +81,14 @@ def tighten_policy(transaction: Transaction, saved: PolicyRecord | None, actor: 
         merged = merge_policy_records(stored, saved, is_lost)
         if (policy := combine_policies(stored.policy, merged.policy)) != stored.policy:
             store_policy_record(transaction, replace(merged, policy=policy), actor)
+
+
+def store_data_path(transaction: Transaction, record: DataPathRecord | None, actor: str) -> None:
+    """Store `record`, unless the stored one is at least as recent."""
+    stored = transaction.get(DataPathRecord, DATA_PATH_NAME)
+    if record and (stored is None or stored.changed_at < record.changed_at):
+        transaction.put(DATA_PATH_NAME, record)
+        append_audit_record(transaction, "set_policy", POLICY_NAME, actor, f"data_path to {record.data_path}")
 
 
 async def wait_for_founders(config: CoordinatorConfig, catalog: Catalog) -> None:

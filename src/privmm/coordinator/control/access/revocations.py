@@ -19,7 +19,11 @@ from privmm.coordinator.control.access.exclusions import (
     append_audit_record,
 )
 from privmm.coordinator.control.access.history import commit_access_change, merge_history, read_history
-from privmm.coordinator.control.access.policy import merge_policy_records, store_policy_record
+from privmm.coordinator.control.access.policy import (
+    merge_policy_records,
+    store_data_path,
+    store_policy_record,
+)
 from privmm.coordinator.control.access.versions import VersionChecker
 from privmm.metadata.access_records import (
     POLICY_NAME,
@@ -44,6 +48,7 @@ from privmm.metadata.access_state import (
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.etcd.access import save_revocation_list
 from privmm.metadata.fleet_records import ProvisionedWorkerRecord
+from privmm.metadata.path_records import DATA_PATH_NAME, DataPathRecord
 from privmm.metadata.records import (
     CoordinatorRecord,
     ExclusionRecord,
@@ -61,7 +66,14 @@ from privmm.runtime import wait_for_event
 _BATCH_SIZE = 40
 """A revocation takes up to three of a transaction's 128 writes."""
 _RETRY_DELAY_S = 5.0
-SAVED_TYPES = (RevocationRecord, RevokedIdentityRecord, ExclusionRecord, ReinstatementRecord, PolicyRecord)
+SAVED_TYPES = (
+    RevocationRecord,
+    RevokedIdentityRecord,
+    ExclusionRecord,
+    ReinstatementRecord,
+    PolicyRecord,
+    DataPathRecord,
+)
 _logger = logging.getLogger(__name__)
 
 ItemT = TypeVar("ItemT")
@@ -199,6 +211,7 @@ async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> N
                 transaction.put(config.name, AdmissionRecord(policy=config.policy))
         elif state.admitted_policy and admission is None:
             transaction.put(config.name, AdmissionRecord(policy=state.admitted_policy))
+        store_data_path(transaction, state.data_path_record, config.name)
         merge_history(transaction, state.history)
 
     await run_transaction(catalog, build)
@@ -243,6 +256,7 @@ def get_access_state(catalog: Catalog) -> AccessState:
         joins=dict(catalog.get_all(JoinRecord)),
         provisioned_workers=dict(catalog.get_all(ProvisionedWorkerRecord)),
         policy_record=catalog.get(PolicyRecord, POLICY_NAME),
+        data_path_record=catalog.get(DataPathRecord, DATA_PATH_NAME),
         history=get_access_history(catalog),
     )
 
@@ -260,6 +274,7 @@ def _keep_missing_entries(state: AccessState, previous: AccessState) -> AccessSt
         joins={key: join for key, join in (previous.joins | state.joins).items() if join.expires_at > now},
         provisioned_workers={name: item for name, item in provisioned.items() if item.lapses_at > now},
         policy_record=state.policy_record or previous.policy_record,
+        data_path_record=state.data_path_record or previous.data_path_record,
         history=state.history.merge(previous.history),
     )
 

@@ -24,10 +24,11 @@ from privmm.metadata.access_records import (
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import RevocationRecord
 from privmm.metadata.transactions import Transaction, run_transaction
+from privmm.protocol.access_versions import format_version, get_authenticated_text
 from privmm.protocol.identity import derive_coordinator_key
 
 MAX_CARRIED_SERIAL_COUNT = 32
-"""Each adds up to 30 characters to every token, and to a header that may have 8 KiB for several versions."""
+"""Each adds up to 30 characters to every token, and to a header line that may have 8 KiB."""
 
 
 class AccessVersion(msgspec.Struct, frozen=True, array_like=True):
@@ -63,7 +64,7 @@ class VersionChecker:
             content = self._cipher.encrypt(msgspec.msgpack.encode(version), None)
             self._encoded_revisions, self._encoded_version = (
                 revisions,
-                base64.urlsafe_b64encode(content).decode(),
+                format_version(writer_id, number, base64.urlsafe_b64encode(content).decode()),
             )
         return self._encoded_version
 
@@ -81,7 +82,7 @@ class VersionChecker:
 
     def _decode_version(self, text: str) -> AccessVersion | None:
         try:
-            content = self._cipher.decrypt(base64.urlsafe_b64decode(text), None)
+            content = self._cipher.decrypt(base64.urlsafe_b64decode(get_authenticated_text(text)), None)
             return msgspec.msgpack.decode(content, type=AccessVersion)
         except (InvalidTag, ValueError, msgspec.DecodeError):
             return None

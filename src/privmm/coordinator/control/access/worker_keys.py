@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.revocations import add_revocations
 from privmm.field.primes import MAX_POINT
-from privmm.metadata.access_records import JoinRecord, RenewalRecord
+from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord, may_lack_workers
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import ExclusionRecord, RevocationRecord, WorkerRecord
@@ -17,7 +17,7 @@ from privmm.metadata.transactions import Transaction
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S
 from privmm.protocol.operations_api import Revocation
 
-RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS // 2 - 2
+RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS // 2 - 3
 
 
 def choose_point(catalog: Catalog, name: str) -> int:
@@ -34,6 +34,22 @@ def choose_point(catalog: Catalog, name: str) -> int:
     use_counts = Counter(points.values())
     live_counts = Counter(item.point for item in provisioned.values() if item.has_live_key(catalog, now))
     return min(range(MAX_POINT, 0, -1), key=lambda point: (live_counts[point], use_counts[point]))
+
+
+def is_possible_worker(catalog: Catalog, name: str) -> bool:
+    """Whether `name` is known, or may have been known before a rollback. Any other is a typing error."""
+    joined_names = (join.worker_name for join in catalog.get_all(JoinRecord).values())
+    is_stored = catalog.get(WorkerRecord, name) or catalog.get(ProvisionedWorkerRecord, name)
+    return bool(is_stored) or name in joined_names or may_lack_workers(catalog)
+
+
+def get_issue_cutoffs(catalog: Catalog) -> dict[str, float]:
+    """Return by name the time before which every token and key of that worker is revoked."""
+    cutoffs: dict[str, float] = {}
+    for record in catalog.get_all(RevokedIdentityRecord).values():
+        if (item := record.revocation).tokens_before > cutoffs.get(item.name, 0):
+            cutoffs[item.name] = item.tokens_before
+    return cutoffs
 
 
 def list_counted_names(catalog: Catalog, provisioner: str) -> set[str]:

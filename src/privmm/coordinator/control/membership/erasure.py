@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Iterable
 
 from privmm.chunks.store import ChunkStore
 from privmm.config import CoordinatorConfig
+from privmm.coordinator.control.access.history import commit_access_change
 from privmm.coordinator.control.access.revocations import add_revocations
 from privmm.coordinator.control.membership.evacuation import Evacuator
 from privmm.errors import InvalidInputError
@@ -16,7 +17,7 @@ from privmm.metadata.access_state import load_revocations
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import RevocationRecord
 from privmm.metadata.store import retry_until_available
-from privmm.metadata.transactions import Transaction, run_transaction
+from privmm.metadata.transactions import Transaction
 from privmm.protocol.identity import ISSUER_KEY_FILE_NAME, KEY_FILE_NAME, load_certificate, load_identity
 from privmm.protocol.operations_api import Revocation
 
@@ -90,7 +91,7 @@ async def erase_coordinator(
             if record.state != "started":  # Afterwards, this process can open no connection to etcd.
                 add_revocations(revocations, config.name, transaction)
 
-        await run_transaction(catalog, build)
+        await commit_access_change(catalog, build)
 
     await store_record(ErasureRecord(state="started"))
     await _evacuate(config, catalog, evacuator.copy_files)

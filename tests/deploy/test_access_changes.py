@@ -1,0 +1,77 @@
+"""Every change of access is one fenced transaction with a version, and the saved versions are bounded."""
+
+import json
+import secrets
+
+import privmm
+from privmm.deploy.local.nodes import Node
+from privmm.protocol.access_versions import AccessVersionStore, write_access_versions
+from privmm.protocol.api import REQUEST_ID_HEADER
+from tests.cluster.support import start_cluster
+from tests.deploy.helpers import enroll_node, open_request
+from tests.deploy.test_access_versions import is_suspended, restore_images
+from tests.deploy.test_image_restore import save_images
+from tests.deploy.test_rollback import restore_disks, stop_nodes
+
+
+def test_rollback_over_a_retirement_is_detected(run_cli):
+    with start_cluster(0, 1, coordinators=4, shards_per_coordinator=1) as cluster:
+        client = cluster.connect()
+        save_images(cluster)
+        run_cli("coordinator", "retire", cluster.coordinators[-1].name, "-d", cluster.data_directory)
+        client.get_policy()
+        restore_images(cluster)
+        assert is_suspended(client)
+
+
+def test_delayed_attempt_does_not_revert_the_data_path():
+    with start_cluster(0, 1) as cluster:
+        client = cluster.connect()
+
+        def send_attempt():
+            arguments = client.config.credential_directory, client.config.coordinators[0].port
+            body, headers = json.dumps({"data_path": "peers"}), {REQUEST_ID_HEADER: "delayed"}
+            connection = open_request(*arguments, "PATCH", "/v1/policy", body, headers)
+            status = connection.getresponse().status
+            connection.close()
+            return status
+
+        assert send_attempt() == send_attempt() == 200
+        client.set_policy(data_path="direct")
+        assert send_attempt() == 409 and client.get_policy().data_path == "direct"
+
+
+def test_data_path_outlasts_an_old_data_disk_and_its_loss_is_detected():
+    with start_cluster(0, 1) as cluster:
+        client, [node] = cluster.connect(), cluster.coordinators
+        save_images(cluster)
+        client.set_policy(data_path="direct")
+        stop_nodes([node])
+        restore_disks([node], "data")
+        Node.start(node)
+        assert client.get_policy().data_path == "direct" and not is_suspended(client)
+        save_images(cluster)
+        client.set_policy(data_path="peers")
+        restore_images(cluster)
+        assert is_suspended(client)
+
+
+def test_confirmation_before_the_first_report_covers_the_loss(run_cli):
+    with start_cluster(0, 1) as cluster:
+        alice = enroll_node(run_cli, cluster, "client", "alice", "--role", "operator")
+        save_images(cluster)
+        with privmm.Client.from_file(alice, retry_timeout_s=120) as witness:
+            witness.revoke_certificate("a1")
+            restore_images(cluster)
+            cluster.connect().confirm_access()
+            assert not is_suspended(witness)
+
+
+def test_credential_with_more_versions_than_one_header_holds_recovers():
+    with start_cluster(0, 1) as cluster:
+        client = cluster.connect()
+        directory = client.config.credential_directory
+        write_access_versions(directory, (secrets.token_urlsafe(900) for _ in range(100)))
+        for _ in range(2):
+            client.get_policy()
+        assert len(AccessVersionStore(directory).load_versions()) == 1

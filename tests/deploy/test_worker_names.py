@@ -1,0 +1,125 @@
+"""A name's point, keys and exclusion follow one rule, whether the registry or the API has admitted it."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+import privmm
+from privmm.deploy import provisioner
+from privmm.deploy.enrollment import join_cluster
+from privmm.protocol.identity import load_identity
+from privmm.protocol.provisioning_api import CONTROLLER_PATH, ControllerReport, FleetView
+from tests.deploy.helpers import enroll_node, get_worker_states
+from tests.deploy.test_access_versions import is_suspended, restore_images
+from tests.deploy.test_image_restore import save_images
+from tests.deploy.test_key_replacement import cluster, create_offline_token, is_key_accepted
+from tests.waiting import wait_until
+
+__all__ = ["cluster"]
+
+
+@pytest.fixture
+def autoscaler(cluster, run_cli):
+    profile = enroll_node(run_cli, cluster, "client", "night", "--role", "provisioner", "--max-workers", 9)
+    with privmm.Client.from_file(profile, retry_timeout_s=120) as client:
+        yield client
+
+
+@pytest.fixture
+def is_admitted(cluster, start_cli):
+    """Run the worker in a directory until it is active or has exited, and then until it is offline."""
+
+    def run_worker(directory):
+        client, name = cluster.connect(), load_identity(Path(directory, "credential")).name
+        process = start_cli("worker", "run", "-c", directory, "--memory", "512MiB", "--disk", 0)
+        wait_until(lambda: process.poll() is not None or get_worker_states(client).get(name) == "active")
+        is_running = process.poll() is None
+        process.kill()
+        wait_until(lambda: get_worker_states(client).get(name) != "active")
+        return is_running
+
+    return run_worker
+
+
+def join_through_api(client, name, directory, controller_id=""):
+    join_cluster(provisioner.create_token(client, name, 3600, controller_id), Path(directory))
+    return load_identity(Path(directory, "credential"))
+
+
+def test_forgotten_name_keeps_its_point_and_loses_its_key_to_a_token(cluster, autoscaler):
+    client, worker = cluster.connect(), cluster.add_worker()
+    wait_until(lambda: client.get_cluster_status() and client.list_workers()[0].serial)
+    worker.kill()
+    wait_until(lambda: get_worker_states(client) == {worker.name: "offline"})
+    assert client.forget_workers() == [worker.name] and not client.list_workers()
+    identity = join_through_api(autoscaler, worker.name, "second")
+    assert identity.point == load_identity(worker.directory / "credential").point
+    assert not is_key_accepted(cluster, worker.directory)
+
+
+@pytest.mark.parametrize("is_enrolled_first", [True, False])
+def test_enrolled_key_gets_no_second_point_beside_a_token(
+    cluster, autoscaler, run_cli, is_admitted, is_enrolled_first
+):
+    enrolled = enroll_node(run_cli, cluster, "worker", "node") if is_enrolled_first else None
+    point = join_through_api(autoscaler, "node", "provisioned").point
+    enrolled = enrolled or enroll_node(run_cli, cluster, "worker", "node")
+    assert load_identity(enrolled / "credential").point != point
+    assert not is_admitted(enrolled)
+    join_cluster(create_offline_token(cluster, "node"), Path("remedy"))
+    assert load_identity(Path("remedy/credential")).point == point and is_admitted("remedy")
+
+
+def test_reconcile_treats_keys_from_the_api_like_the_others(cluster, autoscaler, run_cli):
+    for name in ("rented", "reclaimed"):
+        join_through_api(autoscaler, name, name)
+    provisioner.create_token(autoscaler, "unused", 3600)
+    report = ControllerReport("controller", 9, is_first=True)
+    autoscaler._connection.request("POST", CONTROLLER_PATH, FleetView, report)
+    join_through_api(autoscaler, "controlled", "controlled", report.controller_id)
+    Path("names").write_text("rented")
+    plan = json.loads(run_cli("worker", "reconcile", "names", "--grace-s", 0, "--json").stdout)
+    assert plan == {"renewed": ["rented"], "revoked": ["reclaimed"], "pending": ["unused"], "unusable": []}
+    accepted_names = [
+        name for name in ("rented", "reclaimed", "controlled") if is_key_accepted(cluster, name)
+    ]
+    assert accepted_names == ["rented", "controlled"]
+    run_cli("worker", "renew", "rented", "--lifetime-days", 3)
+    assert [event.action for event in cluster.connect().list_audit_events()].count("renew") == 2
+
+
+@pytest.mark.parametrize("has_earlier_key", [False, True])
+def test_lost_exclusion_and_revocation_are_repeated_by_name(
+    cluster, autoscaler, run_cli, is_admitted, has_earlier_key
+):
+    client = cluster.connect()
+    assert "has connected" in run_cli("worker", "exclude", "liar", exit_code=1).stderr
+    assert "no worker is named" in run_cli("credential", "revoke", "worker", "lost", exit_code=1).stderr
+    if has_earlier_key:
+        join_through_api(autoscaler, "lost", "earlier")
+    save_images(cluster)
+    for name in ("lost", "liar"):
+        join_through_api(autoscaler, name, name)
+    client.get_policy()
+    restore_images(cluster)
+    assert is_suspended(client)
+    run_cli("worker", "exclude", "liar")
+    run_cli("credential", "revoke", "worker", "lost")
+    run_cli("cluster", "confirm-access")
+    assert get_worker_states(client) == {"liar": "excluded"}
+    assert not is_admitted("lost")
+    join_through_api(autoscaler, "lost", "successor")
+    assert is_admitted("successor")
+
+
+def test_restored_registry_revokes_a_later_enrolled_key_that_never_connected(cluster, run_cli, is_admitted):
+    enroll_node(run_cli, cluster, "worker", "node", "-o", "first")
+    path = cluster.data_directory / "authority/registry.sqlite"
+    content = path.read_bytes()
+    run_cli("credential", "revoke", "worker", "node")
+    later = enroll_node(run_cli, cluster, "worker", "node", "-o", "second")
+    path.write_bytes(content)
+    run_cli("credential", "revoke", "worker", "node")
+    assert not is_admitted(later)
+    assert is_admitted(enroll_node(run_cli, cluster, "worker", "node", "-o", "third"))
