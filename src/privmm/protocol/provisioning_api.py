@@ -12,7 +12,7 @@ from privmm.protocol.enrollment_api import CertificateRequest
 
 TOKENS_PATH = "/v1/provisioning/tokens"
 KEY_REVOCATIONS_PATH = "/v1/provisioning/revocations"
-KEYS_PATH = "/v1/provisioning/keys"
+KEYS_PATH = "/v1/worker-keys"
 CONTROLLER_PATH = "/v1/provisioning/controller"
 NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}"
 
