@@ -10,6 +10,7 @@ from privmm.deploy import provisioner
 from privmm.deploy.enrollment import join_cluster
 from privmm.protocol.identity import load_identity
 from privmm.protocol.provisioning_api import CONTROLLER_PATH, ControllerReport, FleetView
+from tests.cluster.support import start_cluster
 from tests.deploy.helpers import enroll_node, get_worker_states
 from tests.deploy.test_access_versions import is_suspended, restore_images
 from tests.deploy.test_image_restore import save_images
@@ -123,3 +124,35 @@ def test_restored_registry_revokes_a_later_enrolled_key_that_never_connected(clu
     run_cli("credential", "revoke", "worker", "node")
     assert not is_admitted(later)
     assert is_admitted(enroll_node(run_cli, cluster, "worker", "node", "-o", "third"))
+
+
+def test_restored_registry_changes_no_point_and_repeats_none(cluster):
+    path = cluster.data_directory / "authority/registry.sqlite"
+    content = path.read_bytes()
+
+    def join_workers(names, prefix):
+        for name in names:
+            join_cluster(create_offline_token(cluster, name), Path(prefix, name))
+        return {name: load_identity(Path(prefix, name, "credential")).point for name in names}
+
+    points = join_workers("ab", "first")
+    path.write_bytes(content)
+    later_points = join_workers("bca", "second")
+    assert later_points.pop("c") not in points.values() and later_points == points
+
+
+def test_restore_gives_a_provisioner_no_worker_of_its_namesake_in_another_cluster(
+    cluster, autoscaler, run_cli
+):
+    with start_cluster(0, 1) as other:
+        profile = enroll_node(run_cli, other, "client", "night", "--role", "provisioner", "--max-workers", 1)
+        with privmm.Client.from_file(profile, retry_timeout_s=120) as namesake:
+            join_through_api(namesake, "node", "foreign", "controller")
+        other.connect().create_backup("backup")
+    cluster.connect().restore_backup("backup")
+    view = autoscaler._connection.request(
+        "POST", CONTROLLER_PATH, FleetView, ControllerReport("other", 9, True)
+    )
+    assert not view.workers and not view.counted_names
+    join_cluster(create_offline_token(cluster, "node"), Path("node"))
+    assert load_identity(Path("node/credential")).point == 1

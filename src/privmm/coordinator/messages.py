@@ -41,7 +41,7 @@ class ClusterView(Message, frozen=True):
     issue_cutoffs: dict[str, float] = msgspec.field(default_factory=dict)
     """By worker name, the time before which its keys are revoked, whatever their serials."""
     assigned_points: dict[str, int] = msgspec.field(default_factory=dict)
-    """By worker name, the points that tokens from the API have fixed."""
+    """By worker name, the only point with which it is admitted."""
 
     def find_refusal(self, identity: Identity) -> str | None:
         """Return why this certificate is refused for good."""
@@ -49,7 +49,7 @@ class ClusterView(Message, frozen=True):
         if not self.revoked_serials.isdisjoint(identity.serials) or 0 < identity.issued_at < cutoff:
             return f"certificate {identity.serial} is revoked: enrol this worker again"
         if identity.role == "worker" and self.assigned_points.get(name, identity.point) != identity.point:
-            return f"a provisioner has given {name} another point: use `privmm worker token {name}`"
+            return f"the cluster has given {name} another point: join with `privmm worker token {name}`"
         return None
 
 

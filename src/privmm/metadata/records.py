@@ -320,7 +320,7 @@ class InventoryRecord(Record, frozen=True, kw_only=True):
 
 
 class WorkerRecord(Record, frozen=True, kw_only=True):
-    """A worker that has connected before, named by its name."""
+    """A worker that has connected or joined, named by its name."""
 
     PREFIX = "workers/"
     point: int
@@ -328,10 +328,13 @@ class WorkerRecord(Record, frozen=True, kw_only=True):
     serial: str = ""
     """Of its last certificate. It gives a name to a revocation that has only a serial."""
     certificate_expires_at: float | None = None
-    is_forgotten: bool = False
+    is_hidden: bool = False
+    """Whether it is forgotten, or has not connected since its join."""
+    is_restored: bool = False
+    """Whether it comes from a backup, possibly of another authority, so that `point` binds no key."""
 
     def is_listed(self, now: float) -> bool:
-        return not self.is_forgotten and now < self.seen_at + WORKER_LISTING_S
+        return not self.is_hidden and now < self.seen_at + WORKER_LISTING_S
 
     @property
     def lapses_at(self) -> float:

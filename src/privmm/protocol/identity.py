@@ -175,6 +175,11 @@ def load_certificate(credential_directory: Path) -> x509.Certificate:
         raise InvalidInputError(f"cannot read the certificate {path}: {error}") from error
 
 
+def load_issuer_name(credential_directory: Path) -> str:
+    [attribute] = load_certificate(credential_directory).issuer.get_attributes_for_oid(NameOID.COMMON_NAME)
+    return str(attribute.value)
+
+
 def get_certificate_identity(certificate: x509.Certificate) -> Identity:
     return _parse_identity(describe_certificate(certificate))
 

@@ -32,6 +32,7 @@ from privmm.metadata.deletion_records import DeletionRecord
 from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import ExclusionRecord, JobRecord, RevocationRecord, WorkerRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
+from privmm.protocol.identity import derive_name_serial, load_issuer_name
 from privmm.protocol.operations_api import HOLD_LIFETIME_S, BackupEntry, RestoreEntries, RestoreRequest
 from privmm.protocol.revocation_checks import COORDINATOR_ROLES
 
@@ -145,7 +146,7 @@ async def begin_restore(call: Call, backup_id: str, body: RestoreRequest) -> Non
 @routes.add("POST", "/v1/restores/{backup_id}/records")
 async def restore_records(call: Call, backup_id: str, body: RestoreEntries) -> None:
     """Store records of a backup. Of its policy and the cluster's, each stricter value applies."""
-    types = get_backup_types()
+    types, authority_name = get_backup_types(), load_issuer_name(call.api.context.config.credential_directory)
     records = {(entry.prefix, entry.name): decode_entry(entry, types) for entry in body.entries}
 
     def build(transaction: Transaction) -> None:
@@ -157,10 +158,14 @@ async def restore_records(call: Call, backup_id: str, body: RestoreEntries) -> N
             elif isinstance(record, AccessHistoryRecord):  # Another cluster's horizon would hide losses.
                 merge_history(transaction, AccessHistoryRecord(numbers=record.numbers))
             elif isinstance(record, ProvisionedWorkerRecord):
-                add_provisioned_worker(transaction, (name, record))
+                # The fleet of another authority's provisioner is not that of its namesake here.
+                if record.provisioner_serial == derive_name_serial(
+                    authority_name, "client", record.provisioner
+                ):
+                    add_provisioned_worker(transaction, (name, record))
             elif isinstance(record, WorkerRecord):
                 if transaction.get(WorkerRecord, name) is None:  # The backup's may be of another authority.
-                    transaction.put(name, record)
+                    transaction.put(name, msgspec.structs.replace(record, is_restored=True))
             elif isinstance(record, RevokedIdentityRecord) and record.revocation.role in COORDINATOR_ROLES:
                 # In this cluster the name may be a valid member's, which a cold start must wait for.
                 if transaction.get(RevokedIdentityRecord, name) is None:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.history import commit_join
-from privmm.coordinator.control.access.worker_keys import get_issue_cutoffs, revoke_keys
+from privmm.coordinator.control.access.worker_keys import choose_point, get_issue_cutoffs, revoke_keys
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_records import (
     LOST_ACCESS_MESSAGE,
@@ -24,7 +24,7 @@ from privmm.metadata.access_records import (
     has_lost_access_changes,
 )
 from privmm.metadata.fleet_records import ProvisionedWorkerRecord
-from privmm.metadata.records import ExclusionRecord, RevocationRecord, WorkerRecord
+from privmm.metadata.records import RevocationRecord, WorkerRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.certificates import PEM, Signer
@@ -89,21 +89,17 @@ def _check_token_is_current(transaction: Transaction, token: Identity) -> None:
 
 def _replace_earlier_keys(transaction: Transaction, token: Identity) -> int:
     """Make the token's key the only one of its worker. Return that worker's point."""
-    name, point, now = token.name, token.point, time.time()
+    name, point, now = token.name, choose_point(transaction.catalog, token.name, token.point), time.time()
     expires_at = now + WORKER_LIFETIME_S
     revoke_keys(transaction, name, name, kept_serial=token.serial)
     if record := transaction.get(ProvisionedWorkerRecord, name):
-        point = record.point  # The registry may have allocated another, since it does not know this name.
         if record.serial != token.serial:
             record = replace(record, serial=token.serial, issued_at=token.issued_at, provisioner="")
         transaction.put(
             name, record.update(has_joined=True, certified_until=max(expires_at, record.certified_until))
         )
-    if transaction.get(ExclusionRecord, name):  # No scheduler reports the serial of an excluded worker.
-        worker = WorkerRecord(
-            point=point, seen_at=now, serial=token.serial, certificate_expires_at=expires_at
-        )
-        transaction.put(name, worker)
+    worker = WorkerRecord(point=point, seen_at=now, serial=token.serial, certificate_expires_at=expires_at)
+    transaction.put(name, replace(worker, is_hidden=True))
     return point
 
 

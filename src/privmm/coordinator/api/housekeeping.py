@@ -101,7 +101,8 @@ async def record_seen_nodes(
         if (record := catalog.get(WorkerRecord, name)) is None
         or record.seen_at + WORKER_REFRESH_S < now
         or record.serial != report.serial
-        or record.is_forgotten
+        or record.is_hidden
+        or record.is_restored
     ]
     for name, departed_at in telemetry.departure_times.items():
         if (

@@ -168,8 +168,8 @@ async def forget_workers(call: Call, body: ForgetRequest) -> list[str]:
         if transaction.writes:
             add_version(transaction, read_history(transaction))
         for name in batch:
-            if (record := transaction.get(WorkerRecord, name)) and not record.is_forgotten:
-                transaction.put(name, replace(record, is_forgotten=True))
+            if (record := transaction.get(WorkerRecord, name)) and not record.is_hidden:
+                transaction.put(name, replace(record, is_hidden=True))
         if transaction.writes:
             subject = f"{len(batch)} workers"
             exclusions.append_audit_record(transaction, "forget", subject, call.actor, ", ".join(batch))

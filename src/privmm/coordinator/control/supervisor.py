@@ -14,7 +14,7 @@ from privmm.coordinator import messages
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.access.access_replicas import AccessReplicator
 from privmm.coordinator.control.access.exclusions import exclude_worker
-from privmm.coordinator.control.access.worker_keys import get_issue_cutoffs
+from privmm.coordinator.control.access.worker_keys import get_issue_cutoffs, get_point, get_points
 from privmm.coordinator.control.children import Child
 from privmm.coordinator.control.jobs import job_records
 from privmm.coordinator.control.jobs.dispatcher import Dispatcher
@@ -41,6 +41,7 @@ from privmm.metadata.records import (
     Record,
     RevocationRecord,
     SharingSetRecord,
+    WorkerRecord,
 )
 from privmm.metadata.store import retry_until_available
 from privmm.planning.planner import get_min_recovery_threshold
@@ -75,9 +76,6 @@ class Supervisor:
         self._children = [self._scheduler, *self._shards]
         self._reports: dict[Child, messages.ShardReport] = {}
         self._deleted_set_ids: list[str] = []
-        self._sent_names: dict[type[Record], set[str]] = {}
-        """The revocations, exclusions and provisioned names of the last view."""
-        self._sent_cutoffs: dict[str, float] = {}
         self._access_replicator = AccessReplicator(
             config, context.catalog, lambda: context.membership.is_leader
         )
@@ -168,18 +166,24 @@ class Supervisor:
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
         if self.dispatcher:
             self.dispatcher.observe_change(record_type, name, record)
-        sent_names = self._sent_names.get(record_type)
-        if sent_names is not None and (name in sent_names) == (record is not None):
-            return  # Each view holds all serials, so one for each record would overflow the send buffers.
-        if isinstance(record, RevokedIdentityRecord):
-            if record.revocation.tokens_before > self._sent_cutoffs.get(record.revocation.name, 0):
-                self._send_view()
-        elif sent_names is not None or record_type in (CoordinatorRecord, RestoreRecord, PolicyRecord):
+        if self._is_view_outdated(record_type, name, record):
             self._send_view()
         elif record_type is SharingSetRecord and record is None:
             if not self._deleted_set_ids:
                 asyncio.get_running_loop().call_soon(self._send_deletions)
             self._deleted_set_ids.append(name)
+
+    def _is_view_outdated(self, record_type: type[Record], name: str, record: Record | None) -> bool:
+        """Each view holds all serials and names, so one for each record would overflow the send buffers."""
+        view = self._sent_view
+        if record_type in (RevocationRecord, ExclusionRecord):
+            sent_names = view.revoked_serials if record_type is RevocationRecord else view.excluded_workers
+            return (name in sent_names) != (record is not None)
+        if record_type in (WorkerRecord, ProvisionedWorkerRecord):
+            return view.assigned_points.get(name) != get_point(self._catalog, name)
+        if isinstance(record, RevokedIdentityRecord):
+            return record.revocation.tokens_before > view.issue_cutoffs.get(record.revocation.name, 0)
+        return record_type in (CoordinatorRecord, RestoreRecord, PolicyRecord)
 
     def _send_deletions(self) -> None:
         for child in self._children:
@@ -195,7 +199,7 @@ class Supervisor:
             set(catalog.get_all(RevocationRecord)),
             self._get_min_worker_count(),
             get_issue_cutoffs(catalog),
-            {name: record.point for name, record in catalog.get_all(ProvisionedWorkerRecord).items()},
+            get_points(catalog),
         )
 
     def _get_min_worker_count(self) -> int:
@@ -208,12 +212,7 @@ class Supervisor:
         context.chunks.set_coordinators(view.coordinators)
         for child in self._children:
             child.send_message(view)
-        self._sent_cutoffs = view.issue_cutoffs
-        self._sent_names = {
-            RevocationRecord: view.revoked_serials,
-            ExclusionRecord: view.excluded_workers,
-            ProvisionedWorkerRecord: set(view.assigned_points),
-        }
+        self._sent_view = view
         epoch = view.epoch if view.leader and view.leader.name == context.config.name else 0
         if epoch != self._epoch:
             _logger.info(

@@ -20,27 +20,39 @@ from privmm.protocol.operations_api import Revocation
 RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS // 2 - 3
 
 
-def choose_point(catalog: Catalog, name: str) -> int:
-    """Return the point of a known name, or else the least used one.
+def get_point(catalog: Catalog, name: str) -> int | None:
+    """Return the only point of a name that has connected, joined or had a token from the API."""
+    if provisioned := catalog.get(ProvisionedWorkerRecord, name):
+        return provisioned.point
+    worker = catalog.get(WorkerRecord, name)
+    return worker.point if worker and not worker.is_restored else None
 
-    The registry allocates upward without asking the cluster, so this allocates downward.
+
+def get_points(catalog: Catalog) -> dict[str, int]:
+    names = catalog.get_all(WorkerRecord).keys() | catalog.get_all(ProvisionedWorkerRecord).keys()
+    return {name: point for name in names if (point := get_point(catalog, name))}
+
+
+def choose_point(catalog: Catalog, name: str, registry_point: int = 0) -> int:
+    """Return the point of a known name, or else `registry_point` or the least used one.
+
+    The registry allocates upward without asking the cluster, so this allocates downward. A restored registry
+    allocates points that are in use.
     """
-    points = {join.worker_name: join.point for join in catalog.get_all(JoinRecord).values() if join.point}
-    points |= {key: record.point for key, record in catalog.get_all(WorkerRecord).items()}
+    if point := get_point(catalog, name):
+        return point
+    use_counts = Counter(get_points(catalog).values())
+    if registry_point and (registry_point not in use_counts or len(use_counts) == MAX_POINT):
+        return registry_point
     provisioned, now = catalog.get_all(ProvisionedWorkerRecord), time.time()
-    points |= {key: record.point for key, record in provisioned.items()}
-    if name in points:
-        return points[name]
-    use_counts = Counter(points.values())
     live_counts = Counter(item.point for item in provisioned.values() if item.has_live_key(catalog, now))
     return min(range(MAX_POINT, 0, -1), key=lambda point: (live_counts[point], use_counts[point]))
 
 
 def is_possible_worker(catalog: Catalog, name: str) -> bool:
     """Whether `name` is known, or may have been known before a rollback. Any other is a typing error."""
-    joined_names = (join.worker_name for join in catalog.get_all(JoinRecord).values())
     is_stored = catalog.get(WorkerRecord, name) or catalog.get(ProvisionedWorkerRecord, name)
-    return bool(is_stored) or name in joined_names or may_lack_workers(catalog)
+    return bool(is_stored) or may_lack_workers(catalog)
 
 
 def get_issue_cutoffs(catalog: Catalog) -> dict[str, float]:
