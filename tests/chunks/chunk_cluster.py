@@ -16,7 +16,9 @@ from privmm.chunks.replication import ChunkReplicator
 from privmm.chunks.server import create_data_application
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.config import CoordinatorConfig, Endpoint, EtcdConfig
+from privmm.coordinator.api import create_api_application
 from privmm.coordinator.context import Context
+from privmm.coordinator.control.access.policy import admit_coordinator
 from privmm.coordinator.control.maintenance import run_maintenance
 from privmm.coordinator.control.membership.registration import Membership
 from privmm.coordinator.telemetry import Telemetry
@@ -119,6 +121,10 @@ class Node:
 
         api = web.Application(middlewares=[wait_for_resume])
         api.router.add_post(COPIES_PATH, list_copies)
+        if self.cluster.serves_api:
+            await admit_coordinator(self.config, self.catalog)
+            api = create_api_application(self.context)
+            api.middlewares.insert(0, wait_for_resume)
         await self.runner.enter_async_context(
             await serve_application(self.config, api, self.api_listener.dup())
         )
@@ -160,8 +166,9 @@ class Node:
 
 
 class ChunkCluster:
-    def __init__(self, directory, node_count=3, with_maintenance=False):
+    def __init__(self, directory, node_count=3, with_maintenance=False, serves_api=False):
         self.directory = directory
+        self.serves_api = serves_api
         self.authority = CertificateAuthority.create(directory / "authority")
         self.revoked_serials = set()
         self.nodes = [Node(self, f"c{index}", node_count > 1) for index in range(node_count)]

@@ -191,7 +191,7 @@ async def test_start_on_another_store_deletes_no_chunk(tmp_path, store):
         await create_matrix(cluster)
         if store == "empty after an upgrade":
             await wait_until_async(lambda: has_saved_checkpoint(cluster, node))
-            node.preserver._write_files = lambda state, _: setattr(node.preserver, "_saved", state)
+            node.preserver._write_files = lambda state, *_: setattr(node.preserver, "_saved", state)
             shutil.rmtree(node.chunk_directory / "state")
         for _ in range(2):
             await restart_on_store(cluster, other_directory)

@@ -41,7 +41,10 @@ def check_matrices(client):
     assert [job.result(120).item() for job in jobs] == list(range(MATRIX_COUNT))
 
 
-def test_restore_uploads_the_chunks_of_replaced_disks_again(cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_restore_uploads_the_chunks_of_replaced_disks_again(cluster, tmp_path, monkeypatch, is_silent):
+    if is_silent:
+        monkeypatch.setattr(chunk_copies, "COPIES_PATH", "/v1/absent")
     client, split_entries = cluster.connect(), backup._split_entries
     chunk_ids = {path.name for path in (tmp_path / "backup" / backup.CHUNK_DIRECTORY_NAME).iterdir()}
 

@@ -9,6 +9,7 @@ references protect nothing: it expires jobs and matrices that the right store ha
 import asyncio
 import contextlib
 import logging
+from pathlib import Path
 
 import msgspec
 
@@ -29,10 +30,27 @@ logger = logging.getLogger(__name__)
 class _Checkpoints(msgspec.Struct):
     current: Checkpoint
     absent: Checkpoint | None
-    has_list: bool = False
-    """Whether preserved.txt was written. Its absence is then an operator's release."""
-    is_releasing: bool = True
-    """Whether released files remain. Up to version 0.4.0, which recorded no deletions, all others were."""
+    has_deletion_records: bool = False
+    """False up to version 0.4.0."""
+
+
+class _ChunkList:
+    """A file of chunk IDs, which is absent if there are none."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.saved_ids: set[str] = set()
+
+    def load_ids(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self.saved_ids = set(self.path.read_text(errors="replace").split())
+
+    def save_ids(self, chunk_ids: set[str]) -> None:
+        if not chunk_ids:
+            self.path.unlink(missing_ok=True)
+        elif chunk_ids != self.saved_ids:
+            write_private_file(self.path, "".join(f"{item}\n" for item in sorted(chunk_ids)).encode())
+        self.saved_ids = chunk_ids
 
 
 class Preserver:
@@ -45,9 +63,10 @@ class Preserver:
         self._catalog = catalog
         self._index = get_chunk_index(catalog)
         self._checkpoints_path = store.directory / "state" / "checkpoint.json"
-        self._list_path = store.directory / "state" / "preserved.txt"
+        self._preserved = _ChunkList(store.directory / "state" / "preserved.txt")
+        self._unreferenced = _ChunkList(store.directory / "state" / "unreferenced.txt")
+        """What the deletion of `_preserved` releases. It excludes a chunk whose record is hidden later."""
         self._saved: _Checkpoints | None = None
-        self._saved_ids: set[str] = set()
         self._absent_checkpoint: Checkpoint | None = None
         """That of the store for which the files are kept, until it returns."""
         self._saved_revision = 0
@@ -59,24 +78,25 @@ class Preserver:
         file_ids = await self._store.list_chunks() | await self._store.list_quarantined_chunks()
         await self._store.run_on_disk(self._read_files)
         store, saved = self._catalog.store, self._saved
-        self._absent_checkpoint = saved.absent if saved and self._saved_ids else None
+        self._absent_checkpoint = saved.absent if saved and self._preserved.saved_ids else None
         if saved is None:  # Version 0.2.0 saved none.
             inventory = self._catalog.get(InventoryRecord, coordinator_name)
             is_known_store = inventory is not None
-            is_releasing = inventory is not None and inventory.applied_revision is None
+            is_upgrade = inventory is not None and inventory.applied_revision is None
         else:
             is_known_store = await store.includes_checkpoint(saved.current)
-            is_releasing = saved.is_releasing or (saved.has_list and not self._saved_ids)
+            is_upgrade = not saved.has_deletion_records
         if is_known_store:
-            self.chunk_ids |= file_ids & self._saved_ids
+            self.chunk_ids |= file_ids & self._preserved.saved_ids
         elif self._absent_checkpoint and await store.includes_checkpoint(self._absent_checkpoint):
             self.chunk_ids |= file_ids
             self._absent_checkpoint = None
         else:
             self.chunk_ids |= file_ids
             self._absent_checkpoint = self._absent_checkpoint or (saved.current if saved else _NO_CHECKPOINT)
-        if is_releasing:
-            self.released_ids = file_ids - self.chunk_ids - self._index.references.keys()
+        # An earlier version has left no proof of the deletions that this disk has yet to apply.
+        released_ids = file_ids if is_upgrade else file_ids & self._unreferenced.saved_ids
+        self.released_ids = released_ids - self.chunk_ids - self._index.references.keys()
         for chunk_id in list(self.chunk_ids):
             self._observe_chunk(chunk_id)
         with contextlib.suppress(OSError):  # Maintenance tries again.
@@ -104,18 +124,20 @@ class Preserver:
         await asyncio.shield(self._write)
 
     async def _write_changes(self) -> None:
-        if self._saved_ids and not await self._store.run_on_disk(self._list_path.exists):
-            saved_ids, self._saved_ids = self._saved_ids, set()
+        preserved, unreferenced = self._preserved, self._unreferenced
+        if preserved.saved_ids and not await self._store.run_on_disk(preserved.path.exists):
             if await self._store.run_on_disk(self._checkpoints_path.exists):  # An operator's release.
-                self.released_ids |= self.chunk_ids & saved_ids
-                self.chunk_ids -= saved_ids
+                self.released_ids |= self.chunk_ids & unreferenced.saved_ids
+                self.chunk_ids -= preserved.saved_ids
+            preserved.saved_ids = set()
         if not self.chunk_ids:
             self._absent_checkpoint = None
-        checkpoint, chunk_ids = self._catalog.store.get_checkpoint(), set(self.chunk_ids)
-        state = _Checkpoints(checkpoint, self._absent_checkpoint, bool(chunk_ids), bool(self.released_ids))
-        if (state, chunk_ids) != (self._saved, self._saved_ids):
-            await self._store.run_on_disk(self._write_files, state, chunk_ids)
-        self._saved_revision = checkpoint.revision
+        checkpoints = _Checkpoints(self._catalog.store.get_checkpoint(), self._absent_checkpoint, True)
+        unreferenced_ids = self.chunk_ids.difference(self._index.references) | self.released_ids
+        state = checkpoints, set(self.chunk_ids), unreferenced_ids
+        if state != (self._saved, preserved.saved_ids, unreferenced.saved_ids):
+            await self._store.run_on_disk(self._write_files, *state)
+        self._saved_revision = checkpoints.current.revision
 
     def _observe_chunk(self, chunk_id: str) -> None:
         """A chunk whose record has returned is an ordinary one, unless this store is the wrong one."""
@@ -124,12 +146,12 @@ class Preserver:
 
     def _log_chunks(self, chunk_count: int) -> None:
         if chunk_count:
-            details = {"chunk_count": chunk_count, "path": str(self._list_path)}
+            details = {"chunk_count": chunk_count, "path": str(self._preserved.path)}
             logger.warning("unknown_chunks_preserved", extra=details)
 
     def _read_files(self) -> None:
-        with contextlib.suppress(FileNotFoundError):
-            self._saved_ids = set(self._list_path.read_text(errors="replace").split())
+        self._preserved.load_ids()
+        self._unreferenced.load_ids()
         try:
             self._saved = msgspec.json.decode(self._checkpoints_path.read_bytes(), type=_Checkpoints)
         except FileNotFoundError:
@@ -137,14 +159,14 @@ class Preserver:
         except (msgspec.DecodeError, UnicodeDecodeError):
             self._saved = _Checkpoints(_NO_CHECKPOINT, None)
 
-    def _write_files(self, state: _Checkpoints, chunk_ids: set[str]) -> None:
-        """The list precedes the checkpoint: with the old checkpoint, a restart computes the list again."""
-        if not self._list_path.parent.exists():
-            self._list_path.parent.mkdir(mode=0o700)
+    def _write_files(
+        self, checkpoints: _Checkpoints, chunk_ids: set[str], unreferenced_ids: set[str]
+    ) -> None:
+        """The lists precede the checkpoint: with the old checkpoint, a restart computes them again."""
+        if not self._checkpoints_path.parent.exists():
+            self._checkpoints_path.parent.mkdir(mode=0o700)
             synchronize_directory(self._store.directory)
-        if chunk_ids and chunk_ids != self._saved_ids:
-            write_private_file(self._list_path, "".join(f"{item}\n" for item in sorted(chunk_ids)).encode())
-        write_private_file(self._checkpoints_path, msgspec.json.encode(state))
-        if not chunk_ids:
-            self._list_path.unlink(missing_ok=True)
-        self._saved, self._saved_ids = state, chunk_ids
+        self._preserved.save_ids(chunk_ids)
+        self._unreferenced.save_ids(unreferenced_ids)
+        write_private_file(self._checkpoints_path, msgspec.json.encode(checkpoints))
+        self._saved = checkpoints

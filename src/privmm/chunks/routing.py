@@ -41,6 +41,10 @@ class ChunkNotFoundError(PrivmmError):
     """One coordinator has no intact copy of a chunk."""
 
 
+class NoCopyError(ClusterUnavailableError):
+    """Every candidate has answered that it has no intact copy."""
+
+
 class SilentPeersError(ClusterUnavailableError):
     """Every candidate gave no sign of life for the router's `silence_timeout_s`."""
 
@@ -178,8 +182,11 @@ class ChunkRouter:
                         f"{name}: {str(causes[name]) or type(causes[name]).__name__}"
                         for name in sorted(causes)
                     )
-                    is_silent = all(isinstance(cause, SilentPeersError) for cause in causes.values())
-                    error_type = SilentPeersError if is_silent else ClusterUnavailableError
+                    error_type = ClusterUnavailableError
+                    if all(isinstance(cause, SilentPeersError) for cause in causes.values()):
+                        error_type = SilentPeersError
+                    elif all(isinstance(cause, ChunkNotFoundError) for cause in causes.values()):
+                        error_type = NoCopyError
                     raise error_type(f"cannot {description} ({details})")
                 if len(results) + sum(not attempt.is_hedged for attempt in running.values()) < required_count:
                     self.blocked_requests.add(token)

@@ -33,8 +33,9 @@ from privmm.chunks.format import (
 )
 from privmm.chunks.http import send_request
 from privmm.chunks.index import CHUNK_FIELDS, replace_holders
-from privmm.chunks.routing import Attempt
+from privmm.chunks.routing import Attempt, NoCopyError
 from privmm.client.chunk_copies import list_copies
+from privmm.client.lost_data import omit_lost_data
 from privmm.client.transport import Transport, create_path
 from privmm.errors import ClusterUnavailableError, FailureKind, InvalidInputError, PrivmmError
 from privmm.metadata.access_records import ReinstatementRecord, RevokedIdentityRecord
@@ -60,6 +61,7 @@ _SNAPSHOT_WAIT_S = 60.0
 _MAX_BATCH_BYTES = 1 << 20
 _HOLD_RELEASE_TIMEOUT_S = 3.0
 _MAX_RESTORE_PASS_COUNT = 3
+_MAX_NAMED_LOSS_COUNT = 20
 _REPAIR_POLL_INTERVAL_S = 0.25
 _REPAIR_STALL_TIMEOUT_S = 30.0
 
@@ -119,8 +121,14 @@ async def create_backup(transport: Transport, directory: Path) -> BackupSummary:
     descriptor = await asyncio.to_thread(lock_file, directory / _LOCK_FILE_NAME)
     try:
         _check_backup_directory(directory)  # The previous holder of the lock may have finished its backup.
-        summary = await _write_backup(transport, directory)
+        summary, losses = await _write_backup(transport, directory)
         (directory / _LOCK_FILE_NAME).unlink(missing_ok=True)
+        if losses:
+            raise PrivmmError(
+                f"the backup in {directory} can be restored, but omits {len(losses)} matrices and jobs that "
+                f"need a chunk with no intact copy, such as {', '.join(losses[:_MAX_NAMED_LOSS_COUNT])}: "
+                "keep an earlier backup that has them, or upload and compute them again"
+            )
         return summary
     finally:
         os.close(descriptor)
@@ -131,15 +139,26 @@ def _check_backup_directory(directory: Path) -> None:
         raise InvalidInputError(f"{directory} is not empty: choose a new directory for each backup")
 
 
-async def _write_backup(transport: Transport, directory: Path) -> BackupSummary:
+async def _write_backup(transport: Transport, directory: Path) -> tuple[BackupSummary, list[str]]:
+    """Return the summary, and descriptions of what the backup omits."""
     chunk_directory = directory / CHUNK_DIRECTORY_NAME
     create_private_directory(chunk_directory)
     contents: _Contents
+    lost_ids, losses = set[str](), list[str]()
 
     def delete_obsolete_files() -> None:
         for path in (*chunk_directory.iterdir(), *directory.glob(f".{RECORDS_FILE_NAME}.*")):
             if path.name not in contents.chunks:
                 path.unlink(missing_ok=True)
+
+    async def read_frame(chunk: Chunk) -> Frame | None:
+        """Return None if each holder, and every other coordinator, answers that it has no intact copy."""
+        try:
+            return await transport.chunks.read_frame(chunk)
+        except NoCopyError:
+            if transport.chunks.router.peers.keys() >= set(chunk.holders):
+                return None
+            raise
 
     async def save_chunk(chunk: Chunk) -> None:
         path = chunk_directory / chunk.id
@@ -147,8 +166,19 @@ async def _write_backup(transport: Transport, directory: Path) -> BackupSummary:
             with contextlib.suppress(InvalidInputError):
                 await asyncio.to_thread(_read_chunk_file, path, chunk)
                 return
-        frame = await transport.retry_transfer(lambda: transport.chunks.read_frame(chunk))
-        await asyncio.to_thread(write_private_file, path, frame.data)
+        if (frame := await transport.retry_transfer(lambda: read_frame(chunk))) is None:
+            lost_ids.add(chunk.id)
+        else:
+            lost_ids.discard(chunk.id)
+            await asyncio.to_thread(write_private_file, path, frame.data)
+
+    def omit_lost_chunks() -> None:
+        nonlocal contents, losses
+        records, losses = omit_lost_data(contents.records, lost_ids)
+        pairs = zip(contents.backup.entries, records, strict=True)
+        entries = [_encode_entry(entry, record) for entry, record in pairs if record is not None]
+        contents = _Contents(msgspec.structs.replace(contents.backup, entries=entries))
+        delete_obsolete_files()
 
     async def copy_cluster(_: str) -> None:
         nonlocal contents
@@ -159,6 +189,12 @@ async def _write_backup(transport: Transport, directory: Path) -> BackupSummary:
         contents = await asyncio.to_thread(_Contents, backup)
         await asyncio.to_thread(delete_obsolete_files)
         await map_concurrently(save_chunk, list(contents.chunks.values()), _CONCURRENT_CHUNK_COUNT)
+        if lost_ids:  # A read error may be transient, and repair may have moved a chunk to a new coordinator.
+            await transport.refresh_coordinators()
+            await map_concurrently(
+                save_chunk, [contents.chunks[key] for key in lost_ids], _CONCURRENT_CHUNK_COUNT
+            )
+            await asyncio.to_thread(omit_lost_chunks)
 
     def finish_backup() -> None:
         if missing_ids := contents.chunks.keys() - os.listdir(chunk_directory):
@@ -171,7 +207,11 @@ async def _write_backup(transport: Transport, directory: Path) -> BackupSummary:
 
     await _run_with_hold(transport, copy_cluster)
     await asyncio.to_thread(finish_backup)
-    return contents.summarize()
+    return contents.summarize(), losses
+
+
+def _encode_entry(entry: BackupEntry, record: Record) -> BackupEntry:
+    return BackupEntry(entry.prefix, entry.name, msgspec.msgpack.encode(record))
 
 
 async def restore_backup(transport: Transport, directory: Path) -> BackupSummary:
@@ -187,8 +227,7 @@ async def restore_backup(transport: Transport, directory: Path) -> BackupSummary
         holders[chunk.id] = await transport.retry_transfer(lambda: _upload_frame(transport, chunk.id, frame))
 
     def encode_entry(entry: BackupEntry, record: Record) -> BackupEntry:
-        updated = replace_holders(record, lambda chunk: holders[chunk.id])
-        return BackupEntry(entry.prefix, entry.name, msgspec.msgpack.encode(updated))
+        return _encode_entry(entry, replace_holders(record, lambda chunk: holders[chunk.id]))
 
     async def restore_records() -> None:
         # An ended exclusion that the cluster holds would keep out the backup's later one of that worker.

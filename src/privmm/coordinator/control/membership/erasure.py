@@ -21,7 +21,6 @@ from privmm.metadata.transactions import Transaction
 from privmm.protocol.identity import ISSUER_KEY_FILE_NAME, KEY_FILE_NAME, load_certificate, load_identity
 from privmm.protocol.operations_api import Revocation
 
-_DATA_DIRECTORY_NAMES = ("chunks", "etcd")
 _logger = logging.getLogger(__name__)
 
 
@@ -118,13 +117,18 @@ def _list_own_certificates(config: CoordinatorConfig) -> list[Revocation]:
 def _delete_files(config: CoordinatorConfig, store: ChunkStore) -> None:
     try:
         os.listdir(store.directory)
-        is_attached = store.directory.stat().st_dev == store.device_id
+        store.check_directory()
+        is_attached = True
     except OSError:
         is_attached = False
-    for name in _DATA_DIRECTORY_NAMES:
+    for name in ("chunks", "etcd") if is_attached else ("etcd",):  # Another disk's chunks must stay.
         directory = config.data_directory / name
         # Errors are checked below: the etcd supervisor may delete the same files, and either may be a mount.
-        shutil.rmtree(directory.resolve(), ignore_errors=True)
+        for path in list(directory.glob("*")) if name == "chunks" else [directory.resolve()]:
+            if path.is_dir():  # `chunks` itself stays, because a repeated erasure checks its identity again.
+                shutil.rmtree(path, ignore_errors=True)
+            else:
+                path.unlink(missing_ok=True)
         if any(path.is_file() for path in directory.rglob("*")):
             raise OSError(f"cannot delete the files in {directory}")
     key_paths = [config.credential_directory / name for name in (KEY_FILE_NAME, ISSUER_KEY_FILE_NAME)]
@@ -132,4 +136,3 @@ def _delete_files(config: CoordinatorConfig, store: ChunkStore) -> None:
         path.unlink(missing_ok=True)
     if not is_attached:
         raise OSError(f"the disk of {store.directory} is detached or unreadable")
-    store.directory.resolve().mkdir(mode=0o700, exist_ok=True)  # A repeated erasure checks it again.
