@@ -81,7 +81,7 @@ def test_absent_features_are_zero_only_on_request(client, uploaded_names):
         (MODEL.rename(str.swapcase), "share a name"),
         (MODEL.to_numpy(), "share a name"),
         (MODEL.rename({"E11": "(Intercept)"}), "intercept='\\(Intercept\\)'"),
-        (MODEL.rename({"E11": "patient_id"}), "hold as row IDs"),
+        (MODEL.rename({"E11": "patient_id"}), "is an index level"),
     ],
     ids=["other_names", "bare", "intercept", "id_column"],
 )

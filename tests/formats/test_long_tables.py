@@ -1,9 +1,13 @@
 """A long table gives the matrix of its pivot, whatever its format and the order of its rows."""
 
+import uuid
+
+import duckdb
 import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from privmm.client.formats import long_tables, spools
@@ -73,7 +77,7 @@ def test_missing_value_is_not_an_absent_pair(store_cells):
 
 @pytest.mark.parametrize("name", ["patient", "code"])
 def test_missing_label_is_refused(store_cells, name):
-    with pytest.raises(InvalidInputError, match=f"missing '{name}'"):
+    with pytest.raises(InvalidInputError, match=f"column '{name}': missing"):
         read_matrix(store_cells(CELLS.assign(**{name: ["x", None, "y"]})), **LONG)
 
 
@@ -105,6 +109,74 @@ def test_table_without_rows_is_an_empty_matrix():
     assert read_matrix(CELLS.iloc[:0], **LONG)[0] == []
 
 
-def test_code_in_ignore_columns_is_refused(store_cells):
-    with pytest.raises(InvalidInputError, match=r"ignore_columns lists the code 'b'"):
-        read_matrix(store_cells(CELLS), ignore_columns=["b"], **LONG)
+def test_code_in_ignore_columns_is_left_out(store_cells):
+    cells = CELLS.assign(value=[None, 3, 7])
+    rows, matrix = read_matrix(store_cells(cells), ignore_columns=["b"], **LONG)
+    assert (rows, matrix.column_names) == ([[3], [7]], ["NA"])
+    assert read_matrix(store_cells(cells), ignore_columns=["b", "NA"], **LONG)[0] == [[], []]
+
+
+@pytest.mark.parametrize("value", [None, 0.5, 1e30])
+def test_values_of_an_unused_code_are_not_read(store_cells, value):
+    cells = CELLS.assign(value=[value, 3, 7])
+    assert read_matrix(store_cells(cells), used_columns={"NA"}, **LONG)[0] == [[3, 0], [7, 0]]
+    with pytest.raises(InvalidInputError):
+        read_matrix(store_cells(cells), used_columns={"b"}, **LONG)
+
+
+def test_unused_code_may_have_text_in_the_first_row(tmp_path):
+    cells = pd.DataFrame({"patient": ["p", "p"], "code": ["urine", "b"], "value": ["negative", 7]})
+    cells.to_csv(tmp_path / "a.csv", index=False)
+    for source in (cells, tmp_path / "a.csv"):
+        assert read_matrix(source, used_columns={"b"}, **LONG)[0] == [[7, 0]]
+        with pytest.raises(InvalidInputError, match="negative"):
+            read_matrix(source, **LONG)
+
+
+@pytest.mark.parametrize("row_id", ["    ", "\t"])
+def test_blank_id_is_refused(store_cells, row_id):
+    with pytest.raises(InvalidInputError, match=r"row \d \(zero-based\), column 'patient': missing row ID"):
+        read_matrix(store_cells(CELLS.assign(patient=["p", row_id, "q"])), **LONG)
+
+
+@pytest.mark.parametrize(
+    ("row_id", "message"),
+    [("10.0", "floats"), ("1e+05", "floats"), ("1.23457E+11", "floats"), ("1\u200b0", "invisible")],
+)
+def test_second_spelling_of_an_id_is_refused(store_cells, row_id, message):
+    cells = CELLS.assign(patient=["10", "9", row_id])
+    with pytest.raises(InvalidInputError, match=f"{message}.*raw_values=True"):
+        read_matrix(store_cells(cells), **LONG)
+    assert {*read_matrix(store_cells(cells), raw_values=True, **LONG)[1].row_ids} == {"10", "9", row_id}
+
+
+def test_padded_ids_are_kept_unless_two_spellings_meet():
+    assert read_matrix(CELLS.assign(patient=["a ", "b ", "a "]), **LONG)[1].row_ids == ["a ", "b "]
+    with pytest.raises(InvalidInputError, match="'a' and 'a '"):
+        read_matrix(CELLS.assign(patient=["a", "b", "a "]), **LONG)
+
+
+def test_ids_with_other_zeros_or_case_are_distinct(store_cells):
+    source = store_cells(pd.DataFrame({"patient": ["007", "7", "a", "A"], "code": "x", "value": 1}))
+    assert read_matrix(source, **LONG)[1].row_ids == ["007", "7", "A", "a"]
+
+
+@pytest.mark.parametrize("dtype", [pl.Categorical, pl.Enum(["b", "NA"])], ids=["categorical", "enum"])
+def test_polars_categories_are_codes(dtype):
+    assert read_matrix(pl.from_pandas(CELLS).cast({"code": dtype}), **LONG)[0] == [[0, 0], [7, 5]]
+
+
+def test_codes_of_mixed_types_are_text():
+    matrix = read_matrix(CELLS.assign(code=["V10", 486, 486]), **LONG)[1]
+    assert matrix.column_names == ["486", "V10"]
+
+
+@pytest.mark.parametrize(
+    "options", [LONG, {"id_column": "patient", "ignore_columns": "code"}], ids=["long", "wide"]
+)
+def test_uuids_are_ids_in_any_table(tmp_path, options):
+    row_id = uuid.UUID(int=2**127 + 5)
+    query = duckdb.sql(f"SELECT '{row_id}'::UUID AS patient, 'b' AS code, 5 AS value")
+    query.write_parquet(str(tmp_path / "a.parquet"))
+    for source in (tmp_path / "a.parquet", pq.read_table(tmp_path / "a.parquet")):
+        assert read_matrix(source, **options)[1].row_ids == [str(row_id)]

@@ -73,7 +73,7 @@ def test_rounding_matches_exact_arithmetic(dtype):
         (np.ones((1, 1), complex), {}, "complex128"),
         ([[1], [2, 3]], {}, "differ in length"),
         ([1, 2], {}, "reshape"),
-        (None, {}, "2 dimensions"),
+        (None, {}, "The NoneType is not a matrix"),
         ([[1]], {"value_bits": 65}, "value_bits must be"),
         ([[1]], {"fractional_bits": -1}, "fractional_bits must be"),
         ([[1]], {"headers": True}, "Unknown reader option 'headers'"),

@@ -3,6 +3,7 @@
 Clients and coordinators share `is_matched_by_name`. No worker receives labels.
 """
 
+from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -14,7 +15,7 @@ class Axis(NamedTuple):
     """The features' columns or the weights' rows. The fields of text are error messages."""
 
     labels: tuple[str, ...] | None = None
-    """None for a bare axis."""
+    """In the form of `normalize_name`. None for a bare axis."""
     undeclared: str | None = None
     """Raised by any match."""
     unproven: str | None = None
@@ -27,12 +28,18 @@ class Axis(NamedTuple):
     """Whether the labels are pandas' default index. Nobody chose it, so it proves only the same order."""
     is_headerless: bool = False
     """Whether the bare features are text, whose writer may have dropped their names."""
-    unread_names: tuple[str, ...] = ()
-    """The row ID column, index levels and partition keys of features. They are not stored."""
+    is_long_table: bool = False
+    """Whether the labels are cells of a long table, so that each row may spell its code differently."""
+    unread_names: tuple[tuple[str, str], ...] = ()
+    """The items of that field of Refusals."""
 
 
 class Refusals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """The error messages for the uses of a matrix that its source leaves ambiguous."""
+    """The error messages for the uses of a matrix that its source leaves ambiguous.
+
+    With the labels, it is all that a match knows of an input. Each reader fills it, and an upload stores it
+    whole, so a stored matrix is matched exactly as its source is.
+    """
 
     undeclared_rows: str | None = None
     """Raised if the rows are matched, or if their IDs are written."""
@@ -48,19 +55,34 @@ class Refusals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Raised for any features: their first row may be a second header. In weights, it matches no feature."""
     is_headerless_text: bool = False
     """Such features refuse weights whose row IDs are permuted positions."""
+    reordered_labels: str | None = None
+    """Raised by a match by position: the user may have another order in mind than that of the matrix."""
+    is_long_table: bool = False
+    unread_names: dict[str, str] = {}
+    """The names that the source has in another role than a column of values, such as a partition key.
 
-    def create_feature_axis(self, labels: tuple[str, ...] | None) -> Axis:
-        undeclared = self.undeclared_columns or self.ambiguous_features
-        is_headerless = self.is_headerless_text and labels is None
-        return Axis(labels, undeclared, self.unproven_columns, is_headerless=is_headerless)
+    Each has the predicate of the error for a weight of that name.
+    """
+
+    def create_feature_axis(self, names: Sequence[str] | None) -> Axis:
+        return Axis(
+            _normalize_names(names),
+            self.undeclared_columns or self.ambiguous_features,
+            self.unproven_columns,
+            self.reordered_labels,
+            is_headerless=self.is_headerless_text and names is None,
+            is_long_table=self.is_long_table,
+            unread_names=tuple(self.unread_names.items()),
+        )
 
     def create_weight_axis(
-        self, row_ids: tuple[str, ...] | None, shape: tuple[int, int], has_default_index: bool
+        self, row_ids: Sequence[str] | None, shape: tuple[int, int], has_default_index: bool
     ) -> Axis:
         return Axis(
-            _create_default_labels(shape[0]) if has_default_index else row_ids,
+            _create_default_labels(shape[0]) if has_default_index else _normalize_names(row_ids),
             self.unproven_columns or self.undeclared_rows or self.competing_row_ids,
             self.unproven_rows,
+            self.reordered_labels,
             is_vector=shape[1] == 1,
             is_default=has_default_index,
         )
@@ -97,6 +119,18 @@ def is_matched_by_name(features: Axis, weights: Axis) -> bool:
     if refusal:
         raise InvalidInputError(refusal, kind=FailureKind.AMBIGUOUS_LABELS)
     return is_by_name
+
+
+def normalize_name(name: str) -> str:
+    """Return the form in which a feature's name is matched: what remains of it in a text file.
+
+    Text formats keep neither the white space around a cell nor the kind of a line break. Outputs keep both.
+    """
+    return (name.replace("\r\n", "\n").replace("\r", "\n") if "\r" in name else name).strip()
+
+
+def _normalize_names(names: Sequence[str] | None) -> tuple[str, ...] | None:
+    return None if names is None else tuple(map(normalize_name, names))
 
 
 def _create_default_labels(count: int) -> tuple[str, ...]:
@@ -157,7 +191,7 @@ def decode_weight_axis(data: bytes, shape: tuple[int, int]) -> Axis:
 def _apply_coordinates(axis: Axis, coordinates: _Coordinates | None, option_name: str) -> Axis:
     if coordinates == ():
         return Axis()
-    if all(labels == axis.labels for _, labels, _ in coordinates or ()):
+    if all(_normalize_names(labels) == axis.labels for _, labels, _ in coordinates or ()):
         return axis
     return Axis(
         undeclared=f"A stored matrix has several coordinates of features. Upload it again with {option_name}."

@@ -29,6 +29,8 @@ _SCORING_FLAGS = {
 }
 _TEXT_OPTIONS = ("long", "delimiter", "decimal", "thousands", "encoding", "dataset", "fill_missing", "sha256")
 """The value of any other reader option may be a Python literal."""
+_NON_OPTION_PATTERN = re.compile(r"(?<!\w)'[^']*'|long table")
+"""A quoted name is the user's, even if an option has the same."""
 
 
 class PathOrUrlType(click.Path):
@@ -127,7 +129,8 @@ def add_flag_hint(message: str, *sides: str) -> str:
 
     flags = {"fractional_bits": "fractional-bits N", "value_bits": "value-bits N"}
     flags |= {key: f"option {key}=VALUE" for key in ReadOptions.__annotations__ if key not in _SCORING_FLAGS}
-    words = set(re.findall(r"\w+", message))
+    words = set(re.findall(r"\w+", _NON_OPTION_PATTERN.sub("", message)))
+    sides = sides[:1] if message.startswith("The features ") else sides  # A pair's refusal for its features.
     prefixes = [f"--{side}-" if side else "--" for side in sides]
     hints = [prefix + flag for key, flag in flags.items() if key in words for prefix in prefixes]
     hints += [flag for name, flag in _SCORING_FLAGS.items() if name in words]

@@ -4,14 +4,17 @@ import re
 from collections.abc import Sequence
 
 from privmm.chunks.labels import Axis, is_matched_by_name
+from privmm.client.absent_names import check_unread_names
 from privmm.client.formats.names import check_unique_names, format_names, is_counter
 from privmm.errors import FailureKind, InvalidInputError
 
-INTERCEPT_PATTERN = re.compile(r"[\W_]*(intercept|const(ant)?|cons|bias)[\W_]*", re.IGNORECASE)
-"""Selects the advice of an error, and the rows that missing_features never drops."""
+INTERCEPT_PATTERN = re.compile(r"(X[._]|b_)?[\W_]*(intercept|const(ant)?|cons|bias)[\W_]*", re.IGNORECASE)
+"""Selects the advice of an error, and the rows that missing_features never drops.
+
+R's make.names and brms add the prefixes.
+"""
 _POSITION_PATTERN = re.compile(r"[xXV]?([0-9]{1,10})")
 """The default names of pandas, scikit-learn and R."""
-_PARTITION_ADVICE = "List a key of key=value directories in partition_columns to make it a feature"
 
 
 def get_row_order(features: Axis, weights: Axis, match_by_position: bool) -> list[int] | None:
@@ -26,13 +29,15 @@ def get_row_order(features: Axis, weights: Axis, match_by_position: bool) -> lis
         )
     if names is None or row_ids is None:
         return None
+    if is_by_name or not match_by_position:
+        check_unread_names(features, row_ids)
     if is_by_name:
         return _order_by_name(names, row_ids)
     if (names or row_ids) and not match_by_position:
         raise InvalidInputError(
             f"The feature names ({format_names(names)}) and the weights' row IDs ({format_names(row_ids)}) "
-            f"have nothing in common. {_PARTITION_ADVICE}. Transpose weights that have a column for each "
-            "feature. Use the same names in both, or set match_by_position=True if both have the same order.",
+            "have nothing in common. Transpose weights that have a column for each feature. Use the same "
+            "names in both, or set match_by_position=True if both have the same order.",
             kind=FailureKind.DIFFERENT_NAMES,
         )
     return None
@@ -63,8 +68,8 @@ def _order_by_name(names: Sequence[str], row_ids: Sequence[str]) -> list[int]:
         settings = [f"intercept={row_id!r}" for row_id in unused_ids]
         settings += ["missing_weights='zero' for a model of only some columns"] if missing_names else []
         advice += f". Or, in multiply or a batch, set {' and '.join(settings)}"
-    else:
-        advice += f". {_PARTITION_ADVICE}"
+    elif not missing_names:
+        advice += ". Or, in multiply or a batch, set missing_features='zero' if the features lack them"
     advice += ". Name a column of row IDs in id_column" if missing_names else ""
     if all(map(str.isdecimal, row_ids)):
         advice += ". If the weights' row IDs are row numbers, set their id_column=False to match by position"

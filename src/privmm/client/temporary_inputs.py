@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import as_completed
 from typing import NamedTuple
 
-from privmm.chunks.labels import is_matched_by_name
 from privmm.chunks.manifests import Matrix
 from privmm.client.arguments import check_duration
 from privmm.client.connection import Connection
@@ -17,7 +16,7 @@ from privmm.client.formats import ReadOptions
 from privmm.client.job import Job
 from privmm.client.progress import Progress, open_progress
 from privmm.client.scoring.factors import Factor
-from privmm.client.scoring.models import check_missing_features, remove_intercept
+from privmm.client.scoring.models import check_labels, remove_intercept
 from privmm.client.scoring.options import ScoringOptions
 from privmm.client.scoring.preparation import Preparer
 from privmm.client.scoring.read_settings import apply_read_settings
@@ -49,8 +48,9 @@ def check_shapes(a: Matrix | UploadSource, b: Matrix | UploadSource) -> None:
     """If both sides have labels, their alignment gives the better message."""
     row_count = a.shape[0] if isinstance(a, Matrix) else a.row_count or 0
     check_product_size((row_count, b.shape[1] if isinstance(b, Matrix) else b.column_count))
-    has_names = isinstance(a, UploadSource) and a.source.column_names is not None
-    if has_names and isinstance(b, UploadSource) and b.source.row_ids is not None:
+    names = a.column_labels if isinstance(a, Matrix) else a.source.column_names
+    row_ids = b.row_labels if isinstance(b, Matrix) else b.source.row_ids
+    if names is not None and row_ids is not None:
         return
     b_row_count = b.shape[0] if isinstance(b, Matrix) else b.row_count
     if b_row_count is not None:
@@ -58,16 +58,21 @@ def check_shapes(a: Matrix | UploadSource, b: Matrix | UploadSource) -> None:
 
 
 def _check_refusals(
-    connection: Connection, features: Factor, weights: Factor, scoring: ScoringOptions
+    connection: Connection,
+    features: Factor,
+    weights: Factor,
+    scoring: ScoringOptions,
+    is_aligned_here: bool,
+    explain_errors: ErrorExplainer,
 ) -> None:
-    """Raise the refusals that the uploaded matrices would not show. Only then are the weights read."""
+    """The submission checks inputs that are uploaded as they are. That saves a read of most weights."""
     columns = features.read_axis(connection)
-    may_refuse = columns.undeclared or columns.unproven or columns.reordered or scoring.missing_features
-    if may_refuse or any(weights.options.get(name) for name in ("row_ids", "long")):
-        rows = remove_intercept(weights.read_axis(connection), scoring.intercept)
-        is_matched_by_name(columns, rows)
-        if scoring.missing_features:
-            check_missing_features(columns, rows, scoring)
+    may_refuse = columns.undeclared or columns.unproven or columns.reordered
+    if is_aligned_here or may_refuse or any(weights.options.get(name) for name in ("row_ids", "long")):
+        with explain_errors("weights"):
+            rows = remove_intercept(weights.read_axis(connection), scoring.intercept)
+        with explain_errors("features", "weights"):
+            check_labels(columns, rows, scoring)
 
 
 @contextlib.contextmanager
@@ -119,8 +124,7 @@ def open_temporary_job(
                     return resources.enter_context(preparer.open_input(factor, features))
 
             sources = {features: open_input(features)}
-            with explain_errors("features", "weights"):
-                _check_refusals(connection, features, weights, scoring)
+            _check_refusals(connection, features, weights, scoring, preparer.is_active, explain_errors)
             sources[weights] = open_input(weights)
             with explain_errors("features"):
                 check_shapes(*sources.values())

@@ -2,11 +2,11 @@
 
 import functools
 
-from privmm.chunks.labels import Axis, is_matched_by_name
+from privmm.chunks.labels import Axis
 from privmm.client.batch.plan import BatchPlan
 from privmm.client.connection import Connection
 from privmm.client.scoring.factors import Factor
-from privmm.client.scoring.models import check_missing_features, remove_intercept
+from privmm.client.scoring.models import check_labels, remove_intercept
 from privmm.errors import FailureKind, InvalidInputError
 
 _Order = tuple[str, ...]
@@ -24,9 +24,7 @@ class OrderChecker:
     def check_pair(self, features: Factor, weights: Factor) -> None:
         columns, rows = self._get_axis(features), self._get_axis(weights)
         lists_only_intercept = rows.labels == () and self._plan.scoring.missing_weights
-        is_by_name = is_matched_by_name(columns, rows)
-        if self._plan.scoring.missing_features:
-            check_missing_features(columns, rows, self._plan.scoring)
+        is_by_name = check_labels(columns, rows, self._plan.scoring)
         # Writing the output would raise this too, but only after the product is computed.
         refusal = features.refusals.undeclared_rows or weights.refusals.undeclared_columns
         if refusal and self._plan.output_directory and self._plan.options.format != "npy":

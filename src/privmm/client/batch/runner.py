@@ -24,7 +24,7 @@ from privmm.client.connection import CLEANUP_TIMEOUT_S
 from privmm.client.job import Job
 from privmm.client.threads import ThreadPool, wait_for_futures
 from privmm.client.transport import NotFoundError
-from privmm.errors import InvalidInputError, PrivmmError
+from privmm.errors import FailureKind, InvalidInputError, PrivmmError
 from privmm.protocol.api import QUEUE_FULL_MESSAGE, Consumer, JobInfo
 
 _UPLOAD_THREAD_COUNT = 2
@@ -215,6 +215,8 @@ class BatchRunner:
                 self._check_pair(product)  # A misread header explains any other error.
             for slot in self._slots[product]:
                 if error := matrices.get_error(slot):
+                    if error.kind is FailureKind.DIFFERENT_NAMES:
+                        self._check_pair(product)  # It also knows the cohort's keys.
                     raise error.reword(str(error))
             self._check_pair(product)
 

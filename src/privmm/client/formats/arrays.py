@@ -89,11 +89,16 @@ def _has_labels(row: Any) -> bool:
 def open_sequence(rows: Any) -> MatrixReader:
     """Open nested sequences, or any other object that NumPy can convert."""
     if not isinstance(rows, list | tuple):
-        return open_array(np.asanyarray(rows))
+        if (array := np.asanyarray(rows)).shape == ():
+            raise InvalidInputError(
+                f"The {type(rows).__name__} is not a matrix. Pass a path, an array, a table, an Arrow "
+                "stream, or the result of pyarrow.dataset.dataset."
+            )
+        return open_array(array)
     if any(map(_has_labels, rows)):
         raise InvalidInputError("The rows of the list have labels. Pass pandas.DataFrame(rows) to keep them.")
     try:
-        array: NDArray[Any] = np.asarray(rows)
+        array = np.asarray(rows)
     except ValueError as error:
         raise InvalidInputError("The rows of the list differ in length. Give each the same.") from error
     # NumPy rounds large integers when it promotes them to float, and turns numbers beside text into text.

@@ -7,15 +7,21 @@ from dataclasses import dataclass, field
 from numbers import Integral
 from typing import Any, Self
 
-from privmm.client.formats.names import find_duplicates, format_names
+from privmm.chunks.labels import normalize_name
+from privmm.client.formats.names import find_duplicates, format_names, is_feature_id_name
 from privmm.client.formats.options import PartitionKey, ReadSettings, UntypedColumn, convert_to_list
 from privmm.client.formats.source import BlockReader, MatrixReader
 from privmm.client.formats.values import MAX_VALUE_BITS
 from privmm.errors import InvalidInputError
 
-FEATURE_ID_NAME = "feature"
-"""The first column of the weight tables that `export_weights` returns."""
 UNUSED_ADVICE = "With missing_weights='zero', a column of features that no model lists may hold anything."
+_ID_ROLE = "holds the row IDs. To make it a feature, set id_column to another column or to False"
+_LEVEL_ROLE = "is an index level. To make it a feature, move it to the columns with reset_index"
+_TEXT_ROLE = "holds text. To make it a feature, convert it to numbers"
+_PLINK_ROLE = (
+    "is one of PLINK's first six columns. To make it a feature, list FID, PAT, MAT, SEX and PHENOTYPE in "
+    "ignore_columns, except those that are features"
+)
 _ID_ADVICE = "Set id_column to the column of row IDs (name an index level first), or to False for none."
 _ID_NAME_PATTERN = re.compile(r"(?i:(.*[\W_])?id)|.*[a-z]I[Dd]|IID")
 _PERSON_NAME_PATTERN = re.compile(
@@ -41,10 +47,13 @@ class TableReader(MatrixReader):
     label_indexes: dict[str, int] = field(default_factory=dict)
     """For a long table: its columns of row IDs and codes, unless they are partition keys."""
 
-    def add_labels(self, row_count: int, get_column: Callable[[int], Any]) -> None:
+    def read_labels(self, get_column: Callable[[int], Any]) -> dict[str, Any]:
+        return {name: get_column(index) for name, index in self.label_indexes.items()}
+
+    def add_labels(self, row_count: int, labels: dict[str, Any]) -> None:
         """Call it before each block is yielded."""
         if self.label_blocks is not None and row_count:
-            self.label_blocks.append({name: get_column(index) for name, index in self.label_indexes.items()})
+            self.label_blocks.append(labels)
 
     def set_pass(self, row_count: int | None, read_blocks: BlockReader) -> Self:
         self.row_count, self.read_blocks = row_count, read_blocks
@@ -93,7 +102,9 @@ def select_columns(
     """
     if options.get("long"):
         return _select_long_columns(description, names, options)
-    ignored = {*_find_ignored_columns(description, names, options), *empty_columns}
+    listed_indexes = _find_ignored_columns(description, names, options)
+    plink_indexes = [] if listed_indexes or not _is_plink(names) else [0, *range(2, len(_PLINK_NAMES))]
+    ignored = {*listed_indexes, *plink_indexes, *empty_columns}
     levels, columns = _split_index_levels(names, index_columns, ignored)
     id_column = options.get("id_column")
     if id_column is None:
@@ -120,7 +131,13 @@ def select_columns(
     )
     reader.id_index, reader.row_id_name, reader.row_ids = id_index, id_name, None if id_index is None else []
     reader.unused_names = unused_names = find_unused_names(value_names, options)
-    reader.unread_names = tuple(names[index] for index in (*levels, *candidates))
+    for role, role_indexes in (
+        (_TEXT_ROLE, sorted(set(columns).difference(value_indexes))),
+        (_ID_ROLE, candidates),
+        (_LEVEL_ROLE, levels),
+        (_PLINK_ROLE, plink_indexes),
+    ):
+        reader.unread_names |= {names[index]: role for index in role_indexes}
     if id_column is None:
         read_indexes = {id_index, *(index for index in value_indexes if names[index] not in unused_names)}
         indexes = [*(level for level in levels if level not in counter_columns), *columns]
@@ -142,6 +159,7 @@ def _select_long_columns(description: str, names: Sequence[str], options: ReadSe
         raise InvalidInputError(f"{description} has several columns {duplicates[0]!r}. Rename one.")
     reader = TableReader(description, None, 1, MAX_VALUE_BITS, [names[index]], value_indexes=[index])
     reader.label_indexes, reader.label_blocks = dict(zip(label_keys, label_indexes, strict=True)), deque()
+    reader.unread_names = dict.fromkeys(names, "")  # LongTable describes them.
     return reader
 
 
@@ -156,8 +174,6 @@ def _describe_column(name: str) -> str:
 def _find_ignored_columns(description: str, names: Sequence[str], options: ReadSettings) -> list[int]:
     keys = convert_to_list(options.get("ignore_columns"))
     keys = [key for key in keys if not isinstance(key, PartitionKey) or key in names]
-    if not keys and _is_plink(names):
-        keys = [name for name in _PLINK_NAMES if name != "IID"]
     return [_find_column(description, names, "ignore_columns", key) for key in keys]
 
 
@@ -187,7 +203,7 @@ def _find_id_candidates(
         len(levels) == 1 and _UNNAMED_PATTERN.fullmatch(names[levels[0]]) and not has_text(levels[0])
     )
     declared = ([] if is_integer_index else levels) + [index for index in columns if is_id_name(names[index])]
-    feature_columns = [index for index in columns if names[index].lower() == FEATURE_ID_NAME]
+    feature_columns = [index for index in columns if is_feature_id_name(names[index])]
     first_column = [index for index in columns[:1] if index in feature_columns or has_text(index)]
     return declared or first_column or list(filter(has_text, feature_columns)) or levels
 
@@ -222,6 +238,8 @@ def _find_column(description: str, names: Sequence[str], option_name: str, key: 
         )
     if isinstance(key, str) and key in names:
         return names.index(key)
+    if isinstance(key, str) and normalize_name(key) in (matched_names := list(map(normalize_name, names))):
+        return matched_names.index(normalize_name(key))
     if isinstance(key, str) and key.isdecimal():  # A command line passes an index as text.
         key = int(key)
     if isinstance(key, Integral) and not isinstance(key, bool) and 0 <= int(key) < len(names):

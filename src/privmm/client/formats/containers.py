@@ -27,6 +27,7 @@ MAX_SIBLING_COUNT = 32
 _LABEL_NAME_PATTERN = re.compile(r"((feature|column|col|row|var)_?)?names|features|columns|mrn|(.*_)?ids?")
 """It only refuses a list that reorders such a vector. One of another name may be a ranking."""
 _REFUSAL_FIELDS = {"row_ids": "undeclared_rows", "column_names": "undeclared_columns"}
+_MEMBER_ROLE = "is stored beside the matrix. To make it a feature, save it as a column of the matrix"
 _ANNDATA_TABLES = {
     "raw/X": ("obs", "raw/var"),
     "layers/*": ("obs", "var"),
@@ -94,6 +95,7 @@ def add_labels(reader: MatrixReader, container: Container, options: ReadSettings
         if isinstance(name, str) and (vector := vectors.find_vector(name))
     }
     reader.vector_names = set(selected_vectors)
+    reader.unread_names = dict.fromkeys(map(posixpath.basename, container.vector_lengths), _MEMBER_ROLE)
     used_paths = set(container.coordinate_paths)
     if shape[0] != shape[1]:  # Otherwise the vector of one axis may also label the other.
         used_paths.update(path for path, _ in selected_vectors.values())

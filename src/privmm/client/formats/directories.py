@@ -53,9 +53,7 @@ def list_parts(directory: Location) -> list[Part]:
     parts, paths = [], []
     for path in sorted(tree, key=_get_sort_key):
         if (status := tree[path]) and _holds_rows(path, status):
-            pairs = [map(unquote, name.split("=", 1)) for name in path.split("/")[:-1] if "=" in name]
-            keys = {key: None if value in _NULL_PARTITIONS else value for key, value in pairs}
-            parts.append(Part(status, keys))
+            parts.append(Part(status, parse_partition_keys(posixpath.dirname(path))))
             paths.append(path)
     if not parts:
         raise InvalidInputError(f"{directory} is a directory with no Parquet or text file.")
@@ -66,6 +64,17 @@ def list_parts(directory: Location) -> list[Part]:
         )
     check_part_names(directory, paths, tree)
     return parts
+
+
+def parse_partition_keys(directory_path: str) -> dict[str, str | None]:
+    """Return the keys and values of the key=value directories in `directory_path`."""
+    pairs = [map(unquote, name.split("=", 1)) for name in directory_path.split("/") if "=" in name]
+    return {key: None if value in _NULL_PARTITIONS else value for key, value in pairs}
+
+
+def find_outer_keys(directory: Location) -> dict[str, str | None]:
+    """Return the partition keys of `directory` itself and of those above it, with and without links."""
+    return parse_partition_keys(f"{directory.resolve()}/{directory}")
 
 
 def _get_sort_key(path: str) -> list[str | int]:

@@ -10,7 +10,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from privmm.client.formats.columns import select_columns
-from privmm.client.formats.names import DefaultNames, format_label, format_row_ids
+from privmm.client.formats.names import DefaultNames, format_ids, format_label
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.tables import TableLayout, get_arrow_dtype
@@ -35,6 +35,8 @@ def open_frame(source: Any, options: ReadSettings) -> MatrixReader:
         """Return None for a column of labels."""
         dtype = _get_pandas_dtype(types[column])
         is_object = dtype is not None and dtype.kind == "O"
+        if options.get("long"):  # Its one column of values may have text for the codes that no model uses.
+            return dtype
         has_text = is_object and any(isinstance(value, str | bytes) for value in get_column(column).array[:1])
         return None if has_text else dtype
 
@@ -59,21 +61,24 @@ def open_frame(source: Any, options: ReadSettings) -> MatrixReader:
         return np.ma.array(values, mask=is_missing)
 
     def get_labels(rows: range, column: int) -> Any:
-        labels = pa.array(get_column(column).array[rows.start : rows.stop], from_pandas=True)
+        cells = get_column(column).array[rows.start : rows.stop]
+        if types[column] == np.dtype(object) and pandas.api.types.infer_dtype(cells) != "string":
+            cells = pandas.Series(cells).map(format_label, na_action="ignore")  # Arrow refuses mixed types.
+        labels = pa.array(cells, from_pandas=True)
         return labels.combine_chunks() if isinstance(labels, pa.ChunkedArray) else labels
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         for start in range(0, len(frame), layout.batch_row_count):
             rows = range(start, min(start + layout.batch_row_count, len(frame)))
-            reader.add_labels(len(rows), partial(get_labels, rows))
-            yield layout.convert_rows(converter, rows, partial(get_values, rows))
+            yield layout.convert_batch(converter, rows, partial(get_values, rows), partial(get_labels, rows))
 
     reader.has_default_index = not levels and reader.id_index is None
     if has_default_names:
         reader.column_names = DefaultNames(reader.column_names or ())
     if reader.id_index is not None:
         ids = get_column(reader.id_index)
-        reader.row_ids = format_row_ids(description, ids.astype(object).where(ids.notna(), None).tolist())
+        ids = ids.astype(object).where(ids.notna(), None).tolist()
+        reader.row_ids = format_ids(ids, lambda row: f"{description}, row {row}", allows_null_spellings=True)
     return reader.set_pass(len(frame), read_blocks)
 
 

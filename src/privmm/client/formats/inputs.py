@@ -7,9 +7,11 @@ from typing import Any, BinaryIO, Unpack
 
 import numpy as np
 
+from privmm.chunks.labels import normalize_name
 from privmm.client.arguments import check_bit_count, check_flag
 from privmm.client.formats.arrays import NpyStream, open_array, open_sequence
 from privmm.client.formats.columns import find_unused_names
+from privmm.client.formats.directories import find_outer_keys, parse_partition_keys
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.label_options import apply_label_options
 from privmm.client.formats.locations import FileStatus, Location
@@ -17,8 +19,8 @@ from privmm.client.formats.missing import FillValue, parse_fill_value
 from privmm.client.formats.names import DefaultNames, check_unique_names
 from privmm.client.formats.netcdf_variables import open_netcdf4_variable
 from privmm.client.formats.npz_files import open_npz, open_sparse
-from privmm.client.formats.options import ReadOptions, ReadSettings
-from privmm.client.formats.partitions import PartitionedTable
+from privmm.client.formats.options import ReadOptions, ReadSettings, convert_to_list, mark_outer_names
+from privmm.client.formats.partitions import PARTITION_KEY_ROLE, PartitionedTable
 from privmm.client.formats.pass_checks import add_competing_id_check, add_row_count_check, add_sha256_check
 from privmm.client.formats.source import MatrixReader, MatrixSource, translate_read_errors
 from privmm.client.formats.spools import copy_to_temporary_file
@@ -63,7 +65,7 @@ def open_source(
         )
     for name in _FLAG_OPTIONS:
         check_flag(name, options.get(name))
-    fill_value = read_fill_value(options.get("fill_missing"))
+    fill_value = read_fill_value(options.get("fill_missing"), options.get("encoding"))
     if fractional_bits:
         options["expects_decimals"] = True
     status: FileStatus | None = None
@@ -73,9 +75,14 @@ def open_source(
     needs_dtype_bits = not (value_bits or converter)
 
     def open_reader(options: ReadSettings, resources: ExitStack) -> MatrixReader:
+        keys = _find_path_keys(source, status)
+        options = mark_outer_names(options, keys)
         if isinstance(source, Location):
-            return _open_location(source, status, options, resources, needs_dtype_bits)
-        return _open_object(source, options)
+            reader = _open_location(source, status, options, resources, needs_dtype_bits)
+        else:
+            reader = _open_object(source, options)
+        reader.unread_names = dict.fromkeys(keys, PARTITION_KEY_ROLE) | reader.unread_names
+        return reader
 
     with ExitStack() as resources:
         with translate_read_errors(description):
@@ -87,6 +94,7 @@ def open_source(
 
                 reader = LongTable(open_reader, {**options, "fill_missing": fill_value}).create_reader()
         apply_label_options(reader, options)
+        _remove_ignored_names(reader, options)
         if options.get("row_count") is not None:
             add_row_count_check(reader, options["row_count"])
         if options.get("sha256") is not None:
@@ -109,10 +117,25 @@ def open_source(
     return opened
 
 
-def read_fill_value(value: Any) -> FillValue:
+def _find_path_keys(source: object, status: FileStatus | None) -> list[str]:
+    """Return the keys of the key=value directories that hold all of `source`, whatever its format."""
+    if isinstance(source, Location):
+        return list(find_outer_keys(source.parent if status else source))
+    return list(parse_partition_keys(source.directory_path)) if isinstance(source, SpooledStream) else []
+
+
+def _remove_ignored_names(reader: MatrixReader, options: ReadSettings) -> None:
+    """A name in ignore_columns is absent by the user's choice, whatever its role in the source."""
+    keys = convert_to_list(options.get("ignore_columns"))
+    ignored_names = {normalize_name(key) for key in keys if isinstance(key, str)}
+    roles = {normalize_name(name): role for name, role in reader.unread_names.items()}
+    reader.unread_names = {name: role for name, role in roles.items() if name not in ignored_names}
+
+
+def read_fill_value(value: Any, encoding: str | None = None) -> FillValue:
     """Like `parse_fill_value`, but `value` may also be the path of a table."""
     if isinstance(value, str | os.PathLike) and get_suffix(value):
-        with open_source(value, converter=FloatConverter(), is_weights=True) as table:
+        with open_source(value, converter=FloatConverter(), is_weights=True, encoding=encoding) as table:
             rows = [row for block in table.iterate_blocks(1024) for row in block.tolist()]
         if table.row_ids is None or table.column_count != 1 or table.refusals.unproven_columns:
             raise InvalidInputError(

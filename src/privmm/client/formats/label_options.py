@@ -1,5 +1,6 @@
 """The options column_names and row_ids, which label an axis of any format or make it bare."""
 
+import io
 import os
 from typing import Any
 
@@ -14,6 +15,7 @@ from privmm.client.formats.names import (
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader, translate_read_errors
 from privmm.client.formats.suffixes import parse_location
+from privmm.client.formats.text.decoding import decode_stream, remove_byte_order_marks
 from privmm.errors import InvalidInputError
 
 
@@ -51,7 +53,10 @@ def _check_no_own_labels(reader: MatrixReader, name: str) -> None:
 def _read_labels(name: str, value: Any, options: ReadSettings) -> list[str]:
     with translate_read_errors(f"{name}, which must be a sequence, a vector's name or a file"):
         if isinstance(value, str | os.PathLike):
-            value = parse_location(value).read_bytes().decode("utf-8-sig").strip().splitlines()
+            location = parse_location(value)
+            with decode_stream(str(location), location.open_input(), options.get("encoding")) as file:
+                text = file.read()
+            value = [line.strip() for line in io.StringIO(remove_byte_order_marks(text).strip())]
         check_ordered_labels(name, value)
         is_vector, value = len(getattr(value, "shape", (0,))) == 1, list(value)
         if not is_vector or any(isinstance(label, list | np.ndarray) for label in value):

@@ -6,7 +6,7 @@ and fills each block of rows from its range of every run.
 
 import itertools
 import re
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Collection, Generator, Iterator, Sequence
 from contextlib import ExitStack, closing
 from typing import Any, NamedTuple
 
@@ -15,7 +15,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from privmm.client.formats.names import check_text_ids
+from privmm.chunks.labels import normalize_name
+from privmm.client.formats.names import (
+    FLOAT_ID_PATTERN,
+    format_ids,
+    format_label,
+    may_hold_any_text,
+    remove_invisible_characters,
+)
 from privmm.client.formats.options import ReadSettings, convert_to_list
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader
 from privmm.client.formats.spools import Spool, SpooledArray
@@ -24,6 +31,7 @@ from privmm.errors import FailureKind, InvalidInputError
 
 _RUN_CELL_COUNT = 1 << 21
 _INTEGER_PATTERN = re.compile(r"-?[0-9]{1,30}")
+_COLUMN_ROLE = "is a column or a partition key of a long table. To make it a feature, add rows with that code"
 
 
 class _Run(NamedTuple):
@@ -41,7 +49,8 @@ class LongTable:
         self, open_cells: Callable[[ReadSettings, ExitStack], MatrixReader], options: ReadSettings
     ) -> None:
         value = options["long"]
-        names = value.split(",") if isinstance(value, str) else list(map(str, convert_to_list(value)))
+        names = value.split(",") if isinstance(value, str) else convert_to_list(value)
+        names = [normalize_name(str(name)) for name in names]
         if len(names) != 3 or len(set(names)) != 3:
             raise InvalidInputError(f"long must name three columns: row ID, code and value, not {value!r}.")
         for name in ("id_column", "partition_columns"):
@@ -56,92 +65,135 @@ class LongTable:
         if cells.unproven_columns:
             raise InvalidInputError(cells.unproven_columns)
         self._description, self._dtype_bits = cells.description, cells.dtype_bits
+        self._unread_names = dict.fromkeys(cells.unread_names, _COLUMN_ROLE)
         cache = options.get("cache", {})
         if "labels" not in cache:
             cache["labels"] = self._collect_labels()
-        self._rows, self._columns, self._cell_count = cache["labels"]
-        for name in convert_to_list(options.get("ignore_columns")):
-            if str(name) in self._columns:
-                raise InvalidInputError(
-                    f"ignore_columns lists the code {name!r} of {self._description}, but cannot leave out "
-                    "a code of a long table. Remove the code's rows instead."
-                )
+        self._rows, codes, self._cell_count = cache["labels"]
+        ignored_names = {normalize_name(str(key)) for key in convert_to_list(options.get("ignore_columns"))}
+        self._ignored_codes = {code for code in codes if normalize_name(code) in ignored_names}
+        self._columns = _index_labels(codes - self._ignored_codes)
 
     def create_reader(self) -> MatrixReader:
         row_ids, names = list(self._rows), list(self._columns)
-        self._reader = MatrixReader(
+        reader = self._reader = MatrixReader(
             self._description, len(row_ids), len(names), self._dtype_bits, names, row_ids
         )
-        self._reader.read_blocks = self._read_blocks
-        self._reader.row_id_name = self._label_names[0]
-        self._reader.reordered_labels = (
-            f"{self._description} is a long table, whose codes have no positions. Label the other input."
+        reader.read_blocks, reader.row_id_name = self._read_blocks, self._label_names[0]
+        reader.is_long_table, reader.unread_names = True, self._unread_names
+        reader.reordered_labels = (
+            f"{self._description} is a long table, whose codes have no positions, and the other input has "
+            "none of them. Label it with them, or correct the order of long: row ID, code, value."
+            if row_ids
+            else f"{self._description} is a long table with no rows, so it has no codes. Export it again."
         )
-        return self._reader
+        return reader
 
-    def _read_cells(self, converter: ValueConverter) -> Iterator[tuple[list[Any], IntegerBlock]]:
-        """Yield the dictionary-encoded row IDs and codes, and the values, of each run."""
+    def _read_cells(
+        self, converter: ValueConverter, unused_codes: Collection[str] | None
+    ) -> Iterator[tuple[list[Any], IntegerBlock]]:
+        """Yield the dictionary-encoded row IDs and codes, and the values, of each run.
+
+        The values of `unused_codes`, or all values for None, may be anything, and are read as 0.
+        """
         labels, values = list[list[Any]](), list[IntegerBlock]()
+        code_name, unused_set = self._label_names[1], pa.array(list(unused_codes or ()), pa.large_string())
+
+        def find_unused_rows(row_count: int, columns: dict[str, Any]) -> NDArray[np.bool_]:
+            if unused_codes is None:
+                return np.ones(row_count, bool)
+            return np.asarray(pc.is_in(self._convert_to_text(code_name, columns[code_name]), unused_set))
 
         def encode_run() -> tuple[list[Any], IntegerBlock]:
-            columns = [pc.dictionary_encode(pa.concat_arrays(parts)) for parts in zip(*labels, strict=True)]
-            return columns, np.concatenate(values)
+            columns = map(pa.concat_arrays, zip(*labels, strict=True))
+            return [pc.dictionary_encode(column, "encode") for column in columns], np.concatenate(values)
 
         with ExitStack() as resources:
             cells = self._open_cells(self._options, resources)
             cells.fill_value = self._options.get("fill_missing")  # type: ignore[assignment]
+            cells.find_unused_rows = find_unused_rows if unused_codes is None or unused_codes else None
             blocks = resources.enter_context(closing(cells.read_blocks(converter, _RUN_CELL_COUNT)))
-            first_row = run_start = 0
+            run_cell_count = 0
             for block in filter(len, blocks):
                 columns = cells.pop_labels()
-                labels.append(
-                    [self._format_labels(name, columns[name], first_row) for name in self._label_names]
-                )
+                labels.append([self._convert_to_text(name, columns[name]) for name in self._label_names])
                 values.append(block[:, 0])
-                if (first_row := first_row + len(block)) - run_start >= _RUN_CELL_COUNT:
+                if (run_cell_count := run_cell_count + len(block)) >= _RUN_CELL_COUNT:
                     yield encode_run()
-                    labels, values, run_start = [], [], first_row
+                    labels, values, run_cell_count = [], [], 0
         if values:
             yield encode_run()
 
-    def _format_labels(self, name: str, column: Any, first_row: int) -> Any:
-        column = column.dictionary_decode() if pa.types.is_dictionary(column.type) else column
-        text = column.cast(pa.large_string())
-        if (row := pc.index(pc.equal(text.fill_null(""), ""), True).as_py()) >= 0:
-            raise InvalidInputError(
-                f"{self._description}, row {first_row + row} (zero-based): missing {name!r}. "
-                "Fill it in or remove the row."
-            )
-        if pa.types.is_floating(column.type):
+    def _convert_to_text(self, name: str, column: Any) -> Any:
+        """Return the text that `format_label` gives each cell in a wide table. Nulls remain."""
+        kind = column.type
+        if pa.types.is_dictionary(kind):
+            return self._convert_to_text(name, column.dictionary).take(column.indices)
+        if pa.types.is_floating(kind) and not column.null_count:  # Otherwise a null made pandas use floats.
             raise InvalidInputError(
                 f"{self._description} has floats in {name!r}. Convert them to integers or text."
             )
-        return text
+        is_text = kind in (pa.string(), pa.large_string(), pa.string_view())
+        if is_text or pa.types.is_integer(kind) or pa.types.is_decimal(kind) or pa.types.is_date32(kind):
+            return column.cast(pa.large_string())
+        texts = [None if label is None else format_label(label) for label in column.to_pylist()]
+        return pa.array(texts, pa.large_string())
 
-    def _collect_labels(self) -> tuple[dict[str, int], dict[str, int], int]:
-        label_sets, cell_count = (set[str](), set[str]()), 0
-        for columns, values in self._read_cells(FloatConverter()):
-            for column, labels in zip(columns, label_sets, strict=True):
-                labels.update(column.dictionary.to_pylist())
+    def _collect_labels(self) -> tuple[dict[str, int], set[str], int]:
+        """A code may spell a null or a float, as NA and 428.0 do. Its match with the weights decides."""
+        row_ids, codes, cell_count = set[str](), set[str](), 0
+        is_any_text = may_hold_any_text(self._label_names[0], self._options)
+
+        def format_column(index: int, column: Any, noun: str, allows_null_spellings: bool) -> list[str]:
+            def locate(entry: int) -> str:
+                row = cell_count + pc.index(column.indices, entry).as_py()
+                return f"{self._description}, row {row} (zero-based), column {self._label_names[index]!r}"
+
+            entries = column.dictionary.to_pylist()
+            return format_ids(entries, locate, allows_null_spellings=allows_null_spellings, noun=noun)
+
+        for (id_column, code_column), values in self._read_cells(FloatConverter(), None):
+            row_ids.update(format_column(0, id_column, "row ID", is_any_text))
+            codes.update(format_column(1, code_column, "code", True))
             cell_count += len(values)
-        rows, codes = map(_index_labels, label_sets)
-        check_text_ids(list(rows), self._label_names[0], self._options, lambda row: self._description)
+        rows = _index_labels(row_ids)
+        if not is_any_text:
+            self._check_id_spellings(rows)
         return rows, codes, cell_count
 
+    def _check_id_spellings(self, row_ids: Collection[str]) -> None:
+        """Rows are grouped by ID, so a second spelling splits a patient, and a rounded one merges two."""
+        subject = f"The column {self._label_names[0]!r} of {self._description}"
+        advice = "or set raw_values=True if each text is an ID of its own."
+        if float_id := next(filter(FLOAT_ID_PATTERN.fullmatch, row_ids), None):
+            raise InvalidInputError(f"{subject} has floats such as {float_id!r}. Write integers, {advice}")
+        ids_by_visible_text: dict[str, str] = {}
+        for row_id in row_ids:
+            if (text := remove_invisible_characters(row_id).strip()) == row_id:
+                continue
+            other_id = text if text in row_ids else ids_by_visible_text.setdefault(text, row_id)
+            if other_id != row_id:
+                raise InvalidInputError(
+                    f"{subject} has {other_id!r} and {row_id!r}, which differ only in white space or "
+                    f"invisible characters. Use one spelling, {advice}"
+                )
+
     def _sort_runs(self, converter: ValueConverter, block_starts: Sequence[int]) -> Iterator[_Run]:
-        """Cells beyond the last of `block_starts` are left out."""
+        """Cells beyond the last of `block_starts` are left out, and so are those of unused codes."""
         spool, cell_count = Spool(self._options.get("memory_budget")), 0
         error = InvalidInputError(
             f"{self._description} changed while it was read.", kind=FailureKind.CHANGED_INPUT
         )
-        for (row_ids, codes), values in self._read_cells(converter):
+        unused_codes = {*self._reader.unused_names, *self._ignored_codes}
+        indexes_by_code = self._columns | dict.fromkeys(unused_codes, -1)
+        for (row_ids, codes), values in self._read_cells(converter, unused_codes):
             try:
-                positions = _find_indexes(row_ids, self._rows) * len(self._columns)
-                positions += _find_indexes(codes, self._columns)
+                columns = _find_indexes(codes, indexes_by_code)
+                positions = _find_indexes(row_ids, self._rows) * len(self._columns) + columns
             except KeyError:
                 raise error from None
             cell_count += len(values)
-            order = np.flatnonzero(positions < block_starts[-1])
+            order = np.flatnonzero((positions < block_starts[-1]) & (columns >= 0))
             order = order[np.argsort(positions[order])]
             positions = positions[order]
             offsets = np.searchsorted(positions, block_starts)
@@ -153,7 +205,8 @@ class LongTable:
         row_count = min(len(self._rows), self._reader.sample_row_count or len(self._rows))
         width = self._reader.column_count
         height = 1 + READ_SIZE_BYTES // (8 * width or 1)
-        block_starts = [row * width for row in (*range(0, row_count, height), row_count)]
+        row_starts = [*range(0, row_count, height), row_count]
+        block_starts = [row * width for row in row_starts]
         runs = list(self._sort_runs(converter, block_starts))
         if converter.max_rounding_error:  # The converter saw no columns, so it cannot tell their underflow.
             converter.record_rounding_error(0.0)
@@ -163,7 +216,7 @@ class LongTable:
             self._check_unique_cells(positions)
             block = np.zeros(stop - start, converter.dtype)
             block[positions - start] = np.concatenate([run.values[cells] for run, cells in ranges])
-            yield block.reshape(-1, width)
+            yield block.reshape(row_starts[index + 1] - row_starts[index], width)
 
     def _check_unique_cells(self, positions: NDArray[np.int64]) -> None:
         positions = np.sort(positions)

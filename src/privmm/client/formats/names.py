@@ -8,11 +8,14 @@ from privmm.client.formats.options import ReadSettings
 from privmm.errors import FailureKind, InvalidInputError
 
 _MAX_LISTED_NAME_COUNT = 10
-_MISSING_IDS = frozenset(
+NULL_SPELLINGS = frozenset(
     {"NA", "N/A", "n/a", "<NA>", "NULL", "null", r"\N", "None", "nan", "NaN", ".", "#N/A", "#REF!", "#VALUE!"}
 )
 """What R, pandas, SQL, SAS and spreadsheets write for a null. The case matters: Na is sodium."""
-FEATURE_ID_NAME_PATTERN = re.compile(r"(feature|variable|covariate)(.?(name|id))?", re.IGNORECASE)
+FLOAT_ID_PATTERN = re.compile(r"-?\d+\.0+|-?\d(\.\d+)?[eE]\+\d+")
+"""How pandas, R and spreadsheets write an integer that they hold as a float."""
+_FEATURE_ID_NAME_PATTERN = re.compile(r"feature( \(.*\))?", re.IGNORECASE)
+_FEATURE_LIST_NAME_PATTERN = re.compile(r"(feature|variable|covariate)(.?(name|id))?", re.IGNORECASE)
 
 
 class DefaultNames(list[str]):
@@ -30,32 +33,46 @@ def format_label(label: object) -> str:
         ) from None
 
 
-def format_row_ids(description: str, ids: Iterable[object], first_row: int = 0) -> list[str]:
-    labels: list[str] = []
-    for label in ids:
-        if label is None or label != label or (isinstance(label, str | bytes) and not label.strip()):
-            raise InvalidInputError(
-                f"{description}, row {first_row + len(labels)}: missing row ID. "
-                "Fill it in or remove the row.",
-                kind=FailureKind.MISSING_ROW_ID,
-            )
-        labels.append(label if type(label) is str else format_label(label))
-    return labels
+def is_feature_id_name(name: str) -> bool:
+    """Return whether `name` is `feature`, which `export_weights` may follow with a mark in parentheses."""
+    return bool(_FEATURE_ID_NAME_PATTERN.fullmatch(name))
 
 
-def check_text_ids(
-    ids: Sequence[str], id_name: str | None, options: ReadSettings, locate: Callable[[int], str]
-) -> None:
-    """Refuse the spelling of a null among IDs whose format has no null. A feature may have such a name."""
-    holds_features = options.get("is_weights") or FEATURE_ID_NAME_PATTERN.fullmatch(id_name or "")
-    if holds_features or options.get("raw_values") or _MISSING_IDS.isdisjoint(ids):
-        return
-    row = next(row for row, row_id in enumerate(ids) if row_id in _MISSING_IDS)
+def may_hold_any_text(id_name: str | None, options: ReadSettings) -> bool:
+    """Return whether row IDs such as NA or 428.0 are meant as written, as the names of features are."""
+    name = id_name or ""
+    holds_features = is_feature_id_name(name) or _FEATURE_LIST_NAME_PATTERN.fullmatch(name)
+    return bool(options.get("is_weights") or holds_features or options.get("raw_values"))
+
+
+def format_ids(
+    ids: Iterable[object], locate: Callable[[int], str], *, allows_null_spellings: bool, noun: str = "row ID"
+) -> list[str]:
+    """Return the row IDs or codes of any reader as text. Refuse one that is null or blank.
+
+    Args:
+        locate: Describes the cell at an index of `ids`.
+        allows_null_spellings: Whether text such as NA is an ID, as it is in a format that has a null.
+    """
+    labels = [
+        label if type(label) is str else "" if label is None or label != label else format_label(label)
+        for label in ids
+    ]
+    refused_labels = {""} if allows_null_spellings else {"", *NULL_SPELLINGS}
+    if refused_labels.isdisjoint(map(str.strip, labels)):
+        return labels
+    index = next(index for index, label in enumerate(labels) if label.strip() in refused_labels)
+    label = labels[index].strip()
+    advice = ", or set raw_values=True if that text is the ID" if label else ""
     raise InvalidInputError(
-        f"{locate(row)}: missing row ID ({ids[row]!r}). Fill it in or remove the row, "
-        "or set raw_values=True if that text is the ID.",
+        f"{locate(index)}: missing {noun}{label and f' ({label!r})'}. Fill it in or remove the row{advice}.",
         kind=FailureKind.MISSING_ROW_ID,
     )
+
+
+def remove_invisible_characters(label: str) -> str:
+    """Remove the format and control characters, and all white space except plain spaces."""
+    return label if label.isprintable() else "".join(filter(str.isprintable, label))
 
 
 def format_axis_labels(
@@ -66,9 +83,8 @@ def format_axis_labels(
         if any(label is None or label != label for label in labels):
             raise InvalidInputError(f"{description} has a missing column name. Fill it in.")
         return list(map(format_label, labels))
-    row_ids = format_row_ids(description, labels)
-    check_text_ids(row_ids, None, options, lambda row: f"{description}, row {row}")
-    return row_ids
+    is_any_text = may_hold_any_text(None, options)
+    return format_ids(labels, lambda row: f"{description}, row {row}", allows_null_spellings=is_any_text)
 
 
 def check_ordered_labels(option_name: str, labels: object) -> None:

@@ -1,13 +1,13 @@
 """Reader options."""
 
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from typing import Any, Literal, TypedDict
 
 from privmm.client.formats.spools import MemoryBudget
 
 
 class PartitionKey(str):
-    """A column in id_column or ignore_columns that a directory holds, so a part file need not have it."""
+    """A name in id_column or ignore_columns that a directory or a container holds, so a table may lack it."""
 
 
 class UntypedColumn(int):
@@ -96,6 +96,12 @@ class ReadSettings(ReadOptions, total=False):
     omits_empty_columns: bool
     memory_budget: MemoryBudget | None
     cache: dict[str, Any]
+
+
+def mark_outer_names(options: ReadSettings, names: Collection[str]) -> ReadSettings:
+    """Let ignore_columns list `names`, which the source has outside of its table."""
+    keys = convert_to_list(options.get("ignore_columns"))
+    return {**options, "ignore_columns": [PartitionKey(key) if key in names else key for key in keys]}
 
 
 def convert_to_list(value: Any) -> list[Any]:

@@ -3,11 +3,11 @@
 import io
 import math
 import os
+import posixpath
 from collections.abc import Generator, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
-from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from privmm.client.formats.bands import assemble_rows
+from privmm.client.formats.directories import parse_partition_keys
 from privmm.client.formats.locations import FileStatus
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.parallel import map_in_threads
@@ -61,6 +62,7 @@ class _ReaderPool:
             buffer_size=0 if self._status.location.is_remote else _LOCAL_BUFFER_BYTES,
             pre_buffer=isinstance(file, pa.PythonFile),
             page_checksum_verification=True,
+            arrow_extensions_enabled=True,  # Otherwise a UUID is read as 16 bytes.
         )
         return reader
 
@@ -93,7 +95,7 @@ def _choose_band_width(status: FileStatus, metadata: Any, value_count: int, fiel
 
 def _lacks_partition_key(path: str, schema: Any) -> bool:
     """Return whether a column of the pandas frame was moved from the file to a key=value directory."""
-    keys = {unquote(name.partition("=")[0]) for name in path.split("/")[:-1] if "=" in name}
+    keys = set(parse_partition_keys(posixpath.dirname(path)))
     frame_columns = (schema.pandas_metadata or {}).get("columns", []) if keys else []
     return any(column["field_name"] in keys for column in frame_columns) and not keys <= set(schema.names)
 

@@ -12,15 +12,16 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from privmm.client.formats.columns import is_id_name
-from privmm.client.formats.directories import Part, list_parts
+from privmm.client.formats.directories import Part, find_outer_keys, list_parts
 from privmm.client.formats.locations import FileStatus, Location
 from privmm.client.formats.missing import get_column_fill
 from privmm.client.formats.names import (
+    FLOAT_ID_PATTERN,
     check_ordered_labels,
-    check_text_ids,
     check_unique_names,
+    format_ids,
     format_names,
-    format_row_ids,
+    may_hold_any_text,
 )
 from privmm.client.formats.options import PartitionKey, ReadSettings, convert_to_list
 from privmm.client.formats.parallel import map_in_threads
@@ -30,7 +31,8 @@ from privmm.client.formats.values import MAX_VALUE_BITS, FloatConverter, Integer
 from privmm.errors import InvalidInputError
 
 TableOpener = Callable[[FileStatus, ReadSettings, ExitStack], MatrixReader]
-_ID_TYPE_PATTERNS = {"integers": re.compile(r"-?\d+"), "floats": re.compile(r"-?\d+\.0+|-?\d(\.\d+)?e\+\d+")}
+_ID_TYPE_PATTERNS = {"integers": re.compile(r"-?\d+"), "floats": FLOAT_ID_PATTERN}
+PARTITION_KEY_ROLE = "is a partition key. To make it a feature of a directory, list it in partition_columns"
 
 
 class _OpenPart(NamedTuple):
@@ -44,7 +46,7 @@ class PartitionedTable:
 
     def __init__(self, directory: Location, options: ReadSettings, open_table: TableOpener) -> None:
         self._directory, self._options, self._open_table = directory, options, open_table
-        self._parts = list_parts(directory)
+        self._parts, self._outer_keys = list_parts(directory), find_outer_keys(directory)
         keys, id_column = list(self._parts[0].keys), options.get("id_column")
         check_ordered_labels("partition_columns", options.get("partition_columns"))
         value_keys = convert_to_list(options.get("partition_columns"))
@@ -78,7 +80,7 @@ class PartitionedTable:
                 f"partition_columns needs files with a header, but {self._first.description} has none."
             )
         self._value_keys = [key for key in value_keys if key not in (self._first.column_names or ())]
-        if absent_keys := [key for key in self._value_keys if key not in keys]:
+        if absent_keys := [key for key in self._value_keys if key not in (*keys, *self._outer_keys)]:
             raise InvalidInputError(
                 f"{self._first.description} is in no directory {absent_keys[0]}=VALUE. "
                 "Change partition_columns."
@@ -97,7 +99,7 @@ class PartitionedTable:
             row_ids=[] if self._id_key or first.row_ids is not None else None,
             row_id_name=self._id_key or first.row_id_name,
             has_default_index=False,
-            unread_names=(*first.unread_names, *self._part_options["unused_keys"]),
+            unread_names=first.unread_names | dict.fromkeys(self._parts[0].keys, PARTITION_KEY_ROLE),
             label_blocks=None if first.label_blocks is None else deque(),
             min_row_count=first.row_count or 0,
         )
@@ -164,6 +166,10 @@ class PartitionedTable:
             with ExitStack() as resources:
                 table = resources.enter_context(self._open_part(part))
                 table.fill_value, table.sample_row_count = self._reader.fill_value, sample_row_count
+                if find_unused_rows := self._reader.find_unused_rows:
+                    table.find_unused_rows = lambda count, labels: find_unused_rows(
+                        count, _repeat_keys(part, count) | labels
+                    )
                 blocks = self._read_part(part, table, converter, preferred_row_count)
                 cell_count = math.inf if table.row_count is None else table.row_count * table.column_count
                 if cell_count * converter.dtype.itemsize <= READ_SIZE_BYTES // 4:
@@ -201,9 +207,9 @@ class PartitionedTable:
                 f"{table.description} has {row_count} rows, so its key {self._id_key!r} may name a group. "
                 f"Set id_column={self._id_key!r} if it is the ID of each row, or else id_column=False."
             )
-        row_ids = format_row_ids(table.description, [part.keys[self._id_key]] * row_count)
-        check_text_ids(row_ids, self._id_key, self._options, lambda row: table.description)
-        return row_ids
+        ids = [part.keys[self._id_key]] * row_count
+        is_any_text = may_hold_any_text(self._id_key, self._options)
+        return format_ids(ids, lambda row: table.description, allows_null_spellings=is_any_text)
 
     def _read_part(
         self, part: Part, table: MatrixReader, converter: ValueConverter, preferred_row_count: int
@@ -216,7 +222,7 @@ class PartitionedTable:
             )
         cells = [
             get_column_fill(table.fill_value, key)
-            if (text := part.keys[key]) is None
+            if (text := (self._outer_keys | part.keys)[key]) is None
             else _parse_key_value(text)
             for key in self._value_keys
         ]

@@ -50,20 +50,21 @@ class MatrixReader:
     """By option name and path, the vectors of an undeclared axis that a list of labels must not reorder."""
     has_default_index: bool = False
     """Whether the rows have pandas' labels 0, 1, ..., which are matched but are not row IDs."""
-    reordered_labels: str | None = None
-    """The field `reordered` of the matched Axis."""
     undeclared_rows: str | None = None
-    """This and the next six are the fields of Refusals. A reader may set them until its pass ends."""
+    """This and the next nine are the fields of Refusals. A reader may set them until its pass ends."""
     undeclared_columns: str | None = None
     unproven_rows: str | None = None
     unproven_columns: str | None = None
     competing_row_ids: str | None = None
     ambiguous_features: str | None = None
     is_headerless_text: bool = False
-    unread_names: tuple[str, ...] = ()
-    """That of Axis."""
+    reordered_labels: str | None = None
+    is_long_table: bool = False
+    unread_names: dict[str, str] = field(default_factory=dict)
     label_blocks: deque[dict[str, Any]] | None = None
     """For a long table: the Arrow arrays of row IDs and codes, by name, of each nonempty block."""
+    find_unused_rows: Callable[[int, dict[str, Any]], NDArray[np.bool_]] | None = None
+    """For a long table: from a block's row count and labels, the rows whose value is read as 0."""
     min_row_count: int = 0
     """What the metadata shows without a read, if `row_count` is unknown."""
     sample_row_count: int | None = None
@@ -160,16 +161,12 @@ class MatrixSource:
         self._reader.unproven_rows, self._has_tentative_ids = refusal, True
 
     def get_feature_axis(self) -> Axis:
-        names = None if self.column_names is None else tuple(self.column_names)
-        axis = self.refusals.create_feature_axis(names)
-        return axis._replace(reordered=self._reader.reordered_labels, unread_names=self._reader.unread_names)
+        return self.refusals.create_feature_axis(self.column_names)
 
     def get_weight_axis(self) -> Axis:
         """Its labels are complete after the pass."""
-        row_ids = None if self.row_ids is None else tuple(self.row_ids)
         shape = (self.row_count or 0, self.column_count + self._has_tentative_ids)
-        axis = self.refusals.create_weight_axis(row_ids, shape, self.has_default_index)
-        return axis._replace(reordered=self._reader.reordered_labels)
+        return self.refusals.create_weight_axis(self.row_ids, shape, self.has_default_index)
 
     @property
     def max_rounding_error(self) -> float:
@@ -252,7 +249,7 @@ def translate_read_errors(description: str) -> Iterator[None]:
     except UnicodeError as error:
         raise InvalidInputError(
             f"{description} cannot be decoded ({error}). Save it as UTF-8, "
-            "or set encoding (for example 'cp1252' or 'utf-16').",
+            "or set encoding (for example 'cp1252' or 'utf-16-le').",
             kind=FailureKind.UNREADABLE,
         ) from error
     except Exception as error:

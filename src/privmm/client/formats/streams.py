@@ -1,5 +1,6 @@
 """Arrow Datasets and record batch streams. Each is read once, since a second read may differ or be empty."""
 
+import posixpath
 import threading
 from collections.abc import Iterator
 from typing import Any, Self
@@ -30,6 +31,8 @@ class SpooledStream:
 
     def __init__(self, source: Any) -> None:
         self.description = f"The {type(source).__name__}"
+        is_dataset = hasattr(type(source), "files")  # It reads the keys in their paths only on request.
+        self.directory_path = posixpath.dirname(next(iter(source.files), "")) if is_dataset else ""
         self._source = source
         self._batches: list[SpooledArray] = []
         self._error: str | None = None
@@ -61,7 +64,8 @@ class SpooledStream:
         import pyarrow as pa
 
         if hasattr(type(source), "scanner"):  # By default, Arrow reads 131,072 rows at once from four files.
-            row_count = max(_MIN_BATCH_ROW_COUNT, READ_SIZE_BYTES // (8 * len(source.schema) or 1))
+            schema = source.physical_schema if hasattr(type(source), "physical_schema") else source.schema
+            row_count = max(_MIN_BATCH_ROW_COUNT, READ_SIZE_BYTES // (8 * len(schema) or 1))
             source = source.scanner(batch_size=row_count, batch_readahead=1, fragment_readahead=1)
         has_stream = hasattr(type(source), "__arrow_c_stream__")
         reader = pa.RecordBatchReader.from_stream(source) if has_stream else source.to_reader()

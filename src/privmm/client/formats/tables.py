@@ -13,7 +13,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from privmm.client.formats.columns import UNUSED_ADVICE, TableReader, select_columns
-from privmm.client.formats.names import format_row_ids
+from privmm.client.formats.names import format_ids
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.provenance import FRACTIONAL_BITS_KEY
 from privmm.client.formats.source import READ_SIZE_BYTES, MatrixReader, check_unscaled
@@ -60,6 +60,26 @@ class TableLayout:
         # A batch has a fixed cost per column, so a wide table gets up to 4 times the usual size.
         row_count = 1 + 2 * READ_SIZE_BYTES // max(1, row_size_bytes)
         self.batch_row_count = min(_MAX_BATCH_ROW_COUNT, max(row_count, min(4 * row_count, 8192)))
+
+    def convert_batch(
+        self,
+        converter: ValueConverter,
+        rows: range,
+        get_values: Callable[[list[int], np.dtype[Any]], NDArray[Any]],
+        get_column: Callable[[int], Any],
+    ) -> IntegerBlock:
+        """Like `convert_rows`, but a long table also gets its labels from `get_column`."""
+        labels, find_unused_rows = self.reader.read_labels(get_column), self.reader.find_unused_rows
+        self.reader.add_labels(len(rows), labels)
+        if find_unused_rows is None:
+            return self.convert_rows(converter, rows, get_values)
+
+        def get_used_values(columns: list[int], dtype: np.dtype[Any]) -> NDArray[Any]:
+            values: NDArray[Any] = np.ma.array(get_values(columns, dtype), copy=True)
+            values[find_unused_rows(len(rows), labels)] = 0
+            return values
+
+        return self.convert_rows(converter, rows, get_used_values)
 
     def convert_rows(
         self,
@@ -129,7 +149,9 @@ class ArrowLayout(TableLayout):
             ids = get_column(reader.id_index).to_pylist()
         else:
             ids = self._range_ids[rows.start : rows.stop]
-        reader.row_ids += format_row_ids(reader.description, ids, rows.start)
+        reader.row_ids += format_ids(
+            ids, lambda index: f"{reader.description}, row {rows[index]}", allows_null_spellings=True
+        )
 
     def convert_batches(
         self, converter: ValueConverter, batches: Iterable[Any], start: int = 0
@@ -137,8 +159,7 @@ class ArrowLayout(TableLayout):
         for batch in batches:
             rows = range(start, start + batch.num_rows)
             self.add_row_ids(rows, batch.column)
-            self.reader.add_labels(len(rows), batch.column)
-            yield self.convert_rows(converter, rows, partial(get_batch_values, batch))
+            yield self.convert_batch(converter, rows, partial(get_batch_values, batch), batch.column)
             start = rows.stop
 
 

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from privmm.chunks.labels import Axis, is_matched_by_name
+from privmm.client.absent_names import check_absent_names, check_unread_names
 from privmm.client.formats import MatrixSource
 from privmm.client.formats.names import check_unique_names, format_names
 from privmm.client.formats.spools import Spool, SpooledArray
@@ -26,28 +27,37 @@ def remove_intercept(rows: Axis, intercept: str | None) -> Axis:
     return rows._replace(labels=tuple(row_id for row_id in rows.labels if row_id != intercept))
 
 
-def check_missing_features(columns: Axis, rows: Axis, scoring: ScoringOptions) -> None:
-    """Refuse a pair for which missing_features would hide a fault. `rows` lack the intercept."""
-    if not is_matched_by_name(columns, rows) and rows.labels != ():
+def check_labels(columns: Axis, rows: Axis, scoring: ScoringOptions) -> bool:
+    """Raise each refusal that depends on a cohort's own axis, and return whether the match is by name.
+
+    Weights are aligned with a layout that serves many cohorts, and knows only their names. `rows` lack the
+    intercept.
+    """
+    is_by_name, names, row_ids = is_matched_by_name(columns, rows), columns.labels or (), rows.labels or ()
+    if is_by_name and (scoring.missing_features or scoring.missing_weights):
+        check_absent_names(columns, row_ids, scoring.intercept, bool(scoring.missing_features))
+    elif is_by_name or (names and not scoring.match_by_position):
+        check_unread_names(columns, row_ids)
+    if not scoring.missing_features:
+        return is_by_name
+    if not is_by_name and rows.labels != ():
         raise InvalidInputError(
-            "missing_features needs features and weights that share a name", kind=FailureKind.DIFFERENT_NAMES
+            f"Features and weights must share a name if absent features count as 0, but the features have "
+            f"{format_names(names) or 'no names'}, and the weights have {format_names(row_ids) or 'none'}. "
+            "Use the same names in both, or set long if the features have a row for each code",
+            kind=FailureKind.DIFFERENT_NAMES,
         )
-    names, row_ids = columns.labels or (), rows.labels or ()
-    absent_ids = set(row_ids).difference(names)
-    if unread_names := sorted(absent_ids.intersection(columns.unread_names)):
-        raise InvalidInputError(
-            f"the weights list {format_names(unread_names)}, which the features hold as row IDs or keys. "
-            "Set id_column or partition_columns to make it a feature, or list it in ignore_columns"
-        )
-    kept_ids = [name for name in row_ids if name not in absent_ids or INTERCEPT_PATTERN.fullmatch(name)]
-    kept_ids += sorted(set(names).difference(row_ids)) if scoring.missing_weights else []
-    get_row_order(columns, Axis(tuple(kept_ids)), False)
+    name_set = set(names)
+    kept_ids = [name for name in row_ids if name in name_set or INTERCEPT_PATTERN.fullmatch(name)]
+    kept_ids += sorted(name_set.difference(row_ids)) if scoring.missing_weights else []
+    get_row_order(Axis(columns.labels), Axis(tuple(kept_ids)), False)
+    return is_by_name
 
 
 def _find_rows(columns: Axis, shape: tuple[int, int], rows: Axis, scoring: ScoringOptions) -> list[int]:
     """Return the row of weights for each feature. `shape` has the counts of features and of such rows."""
     is_by_name, names, row_ids = is_matched_by_name(columns, rows), columns.labels, rows.labels
-    if scoring.missing_features:  # The columns of all cohorts: check_missing_features judges each pair.
+    if scoring.missing_features:  # The columns of all cohorts: check_labels judges each pair.
         check_unique_names(row_ids or (), "weight row ID")
         index_by_id = {row_id: index for index, row_id in enumerate(row_ids or ())}
         return [index_by_id.get(name, _ZERO_ROW) for name in names or [""] * shape[0]]

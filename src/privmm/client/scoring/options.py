@@ -5,6 +5,7 @@ from typing import Any, Literal, TypedDict, Unpack
 
 import numpy as np
 
+from privmm.chunks.labels import normalize_name
 from privmm.chunks.manifests import Matrix
 from privmm.client.arguments import check_bit_count, check_flag, check_result_bits, check_tolerance
 from privmm.client.formats import ReadOptions
@@ -78,7 +79,8 @@ class ScoringOptions:
         self.features_options = _get_upload_options("features", keywords)
         self.weights_options = _get_upload_options("weights", keywords)
         if keywords.get("fill_missing") is not None:
-            self.features_options["fill_missing"] = read_fill_value(keywords["fill_missing"])
+            encoding = self.features_options.get("encoding")
+            self.features_options["fill_missing"] = read_fill_value(keywords["fill_missing"], encoding)
         self.intercept, self.missing_weights = keywords.get("intercept"), keywords.get("missing_weights")
         if not isinstance(self.intercept, str | None):
             raise InvalidInputError(f"intercept must be the ID of a weight row, not {self.intercept!r}")
@@ -86,7 +88,7 @@ class ScoringOptions:
         for name in ("missing_weights", "missing_features"):
             if (value := getattr(self, name)) not in (None, "zero"):
                 raise InvalidInputError(f"{name} must be 'zero' or None, not {value!r}")
-        self.intercept = None if self.intercept is None else str(self.intercept)  # Not a numpy.str_.
+        self.intercept = None if self.intercept is None else normalize_name(str(self.intercept))
         self.changes_model = self.intercept is not None or bool(self.missing_weights or self.missing_features)
         self.allows_scaling = self.as_float and all(
             options["fractional_bits"] is None for options in (self.features_options, self.weights_options)
@@ -152,7 +154,7 @@ def _get_upload_options(side: str, keywords: Mapping[str, Any]) -> dict[str, Any
         )
     for name, value in reader_options.items():
         if name == "fill_missing":
-            reader_options[name] = read_fill_value(value)
+            reader_options[name] = read_fill_value(value, reader_options.get("encoding"))
         # Keys are made from the options' text, which NumPy and pandas would abbreviate.
         elif isinstance(value, Iterable) and not isinstance(
             value, str | list | tuple | set | frozenset | Mapping

@@ -206,8 +206,9 @@ class Preparer:
             raise InvalidInputError(columns.undeclared, kind=FailureKind.AMBIGUOUS_LABELS)
         if self._scoring.intercept in (columns.labels or ()):
             raise InvalidInputError(f"the features have a column {self._scoring.intercept!r}: omit intercept")
-        is_unproven = columns.unproven is not None
-        layout = Layout(features.column_count, columns.labels, is_unproven, columns.is_headerless)
+        is_stored_with_refusal = columns.reordered and isinstance(features.source, Matrix)
+        needs_complete_match = bool(columns.unproven or is_stored_with_refusal)
+        layout = Layout(features.column_count, columns.labels, needs_complete_match, columns.is_headerless)
         return self._layouts.setdefault(layout, layout)
 
     def _get_own_layout(self, features: Factor) -> Layout:

@@ -7,6 +7,7 @@ import functools
 import threading
 from collections.abc import Callable, Sequence
 
+from privmm.chunks.labels import normalize_name
 from privmm.chunks.manifests import Matrix
 from privmm.client.formats import MatrixSource
 from privmm.client.formats.names import is_counter
@@ -25,11 +26,16 @@ class UsedColumns:
     def __init__(self, weights: Sequence[Factor]) -> None:
         self._unread_weights = [factor for factor in weights if not isinstance(factor.source, Matrix)]
         self._names: set[str] = set()
-        self._has_bare_model = False
-        """Whether a model is matched by position, and so uses every column."""
+        stored_weights = [factor.source for factor in weights if isinstance(factor.source, Matrix)]
+        self._has_bare_model = any(matrix.row_labels is None for matrix in stored_weights)
+        """Whether a model is matched by position, and so uses every column.
+
+        A Matrix with row IDs is not read: its match is refused if it lists a column that was left out.
+        """
         self._lock = threading.Lock()
 
     def __contains__(self, name: object) -> bool:
+        name = normalize_name(str(name))
         with self._lock:
             while not (self._has_bare_model or name in self._names):
                 if not self._unread_weights:
@@ -60,7 +66,7 @@ def _read_name_sets(features: Sequence[Factor]) -> set[frozenset[str]]:
             contextlib.suppress(InvalidInputError),
             factor.open_unchecked(True, used_columns=(), listed_columns=None) as source,
         ):
-            names = sorted(source.column_names or (), key=lambda name: (len(name), name))
+            names = sorted(source.get_feature_axis().labels or (), key=lambda name: (len(name), name))
             if not is_counter(names):
                 name_sets.add(frozenset(names))
     return name_sets

@@ -59,7 +59,7 @@ class FixedFeatures(UploadSource):
         self._source_columns: Indexes | None = None
         """For each of those names, its column in the source, or -1."""
         if self._names is not None:
-            indexes = {name: index for index, name in enumerate(source.column_names or ())}
+            indexes = {name: index for index, name in enumerate(source.get_feature_axis().labels or ())}
             self._source_columns = np.array([indexes.get(name, -1) for name in self._names])
             self.column_count = len(self._names)
         self.column_count += intercept is not None
@@ -91,6 +91,9 @@ class FixedFeatures(UploadSource):
 
     def get_labels(self) -> Labels:
         labels = super().get_labels()
+        # The weights were aligned by name, and are stored without their row IDs.
+        refusals = msgspec.structs.replace(labels.refusals, reordered_labels=None)
+        labels = msgspec.structs.replace(labels, refusals=refusals)
         if self._names is not None:
             labels = msgspec.structs.replace(
                 labels, column_names=list(self._names), has_default_column_names=False

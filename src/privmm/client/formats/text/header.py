@@ -4,8 +4,8 @@ import re
 from itertools import dropwhile, takewhile
 from typing import NamedTuple
 
-from privmm.client.formats.columns import FEATURE_ID_NAME, TableReader, is_id_name
-from privmm.client.formats.names import format_names, is_counter
+from privmm.client.formats.columns import TableReader, is_id_name
+from privmm.client.formats.names import format_names, is_counter, is_feature_id_name
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.text.numbers import QUANTITY_PATTERN, is_label
 from privmm.client.formats.text.quoting import Record
@@ -33,7 +33,9 @@ def find_header(
     if options.get("header") is False:
         return None
     has_titles = options.get("skip_rows") is None
-    if options.get("header") and not has_titles:
+    long_names = set(options.get("long") or ()).difference(options.get("unused_keys", ()))
+    has_long_names = any(map(is_label, long_names)) and long_names.issubset(records[0].cells)
+    if has_long_names or (options.get("header") and not has_titles):
         return Header(records[0])
     comments = list(takewhile(_is_comment, records[:-1])) if has_titles else []
     records = records[len(comments) :]
@@ -89,7 +91,7 @@ def parse_names(
 def is_evident_header(cells: list[str], options: ReadSettings) -> bool:
     """Return whether the first of `cells` names the ID column, so that numbers after it are names too."""
     name = cells[0]
-    if name.lower() in ("", "id", FEATURE_ID_NAME) or name == options.get("id_column"):
+    if name.lower() in ("", "id") or is_feature_id_name(name) or name == options.get("id_column"):
         return True
     # In weights, `site_id,0.5` may be the row of a feature. `upload` does not know the input's side.
     may_be_weights = options.get("is_weights") is not False and not is_counter(cells[1:], [0])

@@ -4,8 +4,8 @@ import re
 from collections import Counter
 from collections.abc import Sequence
 
-from privmm.client.formats.columns import FEATURE_ID_NAME, is_id_name, select_columns
-from privmm.client.formats.names import format_names, is_counter
+from privmm.client.formats.columns import is_id_name, select_columns
+from privmm.client.formats.names import format_names, is_counter, is_feature_id_name
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.text.delimiter import check_single_column, detect_delimiter
 from privmm.client.formats.text.header import describe_second_header, find_header, get_rows, parse_names
@@ -83,7 +83,7 @@ class TextLayout:
     def _find_used_columns(self, rows: list[Record], options: ReadSettings) -> None:
         reader, names, has_default_id = self.reader, self.names, options.get("id_column") is None
         id_name, indexes = reader.row_id_name, reader.value_indexes
-        is_declared = id_name is None or is_id_name(id_name) or id_name.lower() == FEATURE_ID_NAME
+        is_declared = id_name is None or is_id_name(id_name) or is_feature_id_name(id_name)
         if has_default_id and reader.id_index is not None and not is_declared:
             _check_text_column(reader.description, rows, reader.id_index)
         self.used_indexes = [i for i in indexes if not names or names[i] not in reader.unused_names]

@@ -4,7 +4,6 @@ Arrow splits and parses the cells of many lines as one row-major array, so the c
 grow with the column count. The csv module splits the lines that need its quoting rules.
 """
 
-import codecs
 import csv
 import io
 import os
@@ -18,12 +17,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from privmm.client.formats.locations import FileStatus, LocalLocation
-from privmm.client.formats.names import check_text_ids
+from privmm.client.formats.names import format_ids, may_hold_any_text
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.provenance import read_declaration
 from privmm.client.formats.source import MatrixReader, check_unscaled
 from privmm.client.formats.suffixes import get_codec, get_suffix
+from privmm.client.formats.text.decoding import decode_stream, remove_byte_order_marks
 from privmm.client.formats.text.delimiter import has_other_delimiter
 from privmm.client.formats.text.layout import TextLayout
 from privmm.client.formats.text.numbers import (
@@ -44,13 +44,6 @@ _MIN_SAMPLE_LINE_COUNT = 12
 _MAX_SAMPLE_LINE_COUNT = 200
 _MIN_REPEATED_HEADER_LENGTH = 6
 """A row may equal numeric names with fewer characters in total by chance."""
-_ENCODINGS_BY_BOM = {  # UTF-32's little-endian mark starts with UTF-16's.
-    codecs.BOM_UTF8: "utf-8-sig",
-    codecs.BOM_UTF32_LE: "utf-32",
-    codecs.BOM_UTF32_BE: "utf-32",
-    codecs.BOM_UTF16_LE: "utf-16",
-    codecs.BOM_UTF16_BE: "utf-16",
-}
 
 
 def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
@@ -66,13 +59,13 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     if get_codec(status.location) == "gzip" and status.size_bytes:
         check_bgzf_end(status, source)
     stream = resources.enter_context(pa.input_stream(source, get_codec(status.location)))
-    file = _decode_stream(io.BufferedReader(stream, _SEGMENT_LENGTH), options.get("encoding") or "utf-8")
+    file = decode_stream(description, stream, options.get("encoding"))
     first_line = 1
     while first_line <= (options.get("skip_rows") or 0) and _read_line(file):
         first_line += 1
     sample, sample_length = list[str](), 0
     while len(sample) < _MAX_SAMPLE_LINE_COUNT and (line := _read_line(file)):
-        sample.append(line if sample else line.removeprefix("\ufeff"))
+        sample.append(remove_byte_order_marks(line))
         sample_length += len(line)
         if len(sample) >= _MIN_SAMPLE_LINE_COUNT and sample_length > _SEGMENT_LENGTH:
             break
@@ -92,8 +85,8 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         segments = _read_segments(description, file, sample[layout.first_data_line - first_line :], layout)
         parser = _SegmentParser(layout, converter, options)
-        for block, row_ids, get_column in map_in_threads(parser.parse_segment, segments):
-            reader.add_labels(len(block), get_column)
+        for block, row_ids, labels in map_in_threads(parser.parse_segment, segments):
+            reader.add_labels(len(block), labels)
             if reader.row_ids is not None:
                 reader.row_ids += row_ids
             yield block
@@ -105,12 +98,6 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
             )
 
     return reader.set_pass(None, read_blocks)
-
-
-def _decode_stream(stream: io.BufferedReader, default_encoding: str) -> TextIO:
-    prefix = stream.peek(len(codecs.BOM_UTF32))
-    encodings = (encoding for bom, encoding in _ENCODINGS_BY_BOM.items() if prefix.startswith(bom))
-    return io.TextIOWrapper(stream, next(encodings, default_encoding))
 
 
 def _check_options(options: ReadSettings) -> ReadSettings:
@@ -153,7 +140,7 @@ def _read_segments(
             lines.append(line)
             quote_count += line.count('"')
             length += len(line)
-        text = "".join(lines)
+        text = remove_byte_order_marks("".join(lines))
         if not text.endswith("\n"):
             check_last_line(description, previous_text + text, sample_lines, layout.delimiter)
         previous_text = text
@@ -182,13 +169,13 @@ class _SegmentParser:
             and options.get("row_count") is None
         )
 
-    def parse_segment(self, segment: tuple[int, str]) -> tuple[IntegerBlock, list[str], Callable[[int], Any]]:
-        """Return the values, the row IDs, and a function that gives the text of any column."""
+    def parse_segment(self, segment: tuple[int, str]) -> tuple[IntegerBlock, list[str], dict[str, Any]]:
+        """Return the values, the row IDs, and the labels of a long table."""
         layout, reader = self._layout, self._layout.reader
         cells, line_numbers = self._split_plain_lines(*segment) or self._split_records(*segment)
         row_starts = np.arange(len(line_numbers)) * layout.field_count
 
-        def get_column(index: int, cells: Any = cells) -> Any:
+        def get_column(index: int) -> Any:
             return pc.utf8_trim_whitespace(cells.take(row_starts + index))
 
         row_ids = [] if reader.id_index is None else get_column(reader.id_index).to_pylist()
@@ -208,8 +195,11 @@ class _SegmentParser:
                     f"{locate(row, id_index)}: {column[row].as_py()!r} is zero-padded, as row IDs are. Set "
                     f"id_column={id_index} if its column holds them, or id_column=False if it holds values."
                 )
+        labels = reader.read_labels(get_column)
         if not self._is_value.all():
             cells = cells.filter(np.tile(self._is_value, len(line_numbers)))
+        if reader.find_unused_rows and line_numbers:
+            cells = pc.if_else(reader.find_unused_rows(len(line_numbers), labels), "0", cells)
         if self._replacer:
             cells = self._replacer.replace_cells(cells, len(line_numbers))
 
@@ -220,16 +210,11 @@ class _SegmentParser:
         if check_dots(cells, shape[1], layout.number_format, locate_value):
             reader.number_marks.add(".")
         block = parse_cells(cells, shape, layout.number_format, self._converter, locate_value)
-        return block, row_ids, get_column
+        return block, row_ids, labels
 
     def _check_row_ids(self, cells: Any, row_ids: list[str], locate: Callable[[int], str]) -> None:
         names, id_name = self._layout.names, self._layout.reader.row_id_name
-        if "" in row_ids:
-            location = locate(row_ids.index(""))
-            raise InvalidInputError(
-                f"{location}: missing row ID. Fill it in or remove the row.", kind=FailureKind.MISSING_ROW_ID
-            )
-        check_text_ids(row_ids, id_name, self._options, locate)
+        format_ids(row_ids, locate, allows_null_spellings=may_hold_any_text(id_name, self._options))
         if names and id_name in row_ids:
             row = row_ids.index(id_name)
             if [cell.strip() for cell in cells.slice(row * len(names), len(names)).to_pylist()] == names:

@@ -1,0 +1,93 @@
+"""The rule that a term is 0 only if its name is truly absent from the other input.
+
+A name is not absent if the features have it in another role, or in another spelling. Neither is ever used in
+its place, because that would be a guess: the pair is refused, and ignore_columns declares the name absent.
+"""
+
+import re
+import unicodedata
+from collections.abc import Collection, Iterable, Sequence
+from decimal import Decimal
+
+from privmm.chunks.labels import Axis
+from privmm.client.formats.names import NULL_SPELLINGS, format_names, remove_invisible_characters
+from privmm.errors import FailureKind, InvalidInputError
+
+_FLOAT_PATTERN = re.compile(r"-?[0-9]+\.0|-?[0-9](\.[0-9]+)?e\+[0-9]{1,2}")
+"""As codes, 250.0 and 250.00 differ, so only the one zero that a float has is removed."""
+_PADDING_PATTERN = re.compile(r"0+(?=[0-9]+(\.[0-9]+)?$)")
+
+
+def check_unread_names(features: Axis, row_ids: Sequence[str], allows_absent_features: bool = False) -> None:
+    """Refuse a weight without a feature, if the features have its name in another role."""
+    if not features.unread_names or features.labels == row_ids:
+        return
+    items_by_spelling = {_fold_spelling(name): (name, role) for name, role in features.unread_names}
+    for row_id in sorted(set(row_ids).difference(features.labels or ())):
+        if item := items_by_spelling.get(_fold_spelling(row_id)):
+            advice = " For a term of 0, list it in ignore_columns." if allows_absent_features else ""
+            raise InvalidInputError(
+                f"The features have no column for the weight {row_id!r}: {item[0]!r} {item[1]}.{advice}",
+                kind=FailureKind.DIFFERENT_NAMES,
+            )
+
+
+def check_absent_names(
+    features: Axis, row_ids: Sequence[str], intercept: str | None, allows_absent_features: bool
+) -> None:
+    """Refuse a name that only one side has, and whose term would be 0, unless it is truly absent."""
+    check_unread_names(features, row_ids, allows_absent_features)
+    names, id_set = features.labels or (), set(row_ids)
+    unlisted_names, absent_ids = [name for name in names if name not in id_set], id_set.difference(names)
+    if intercept is not None and (pairs := _find_near_names([intercept], absent_ids)):
+        raise InvalidInputError(
+            f"The weights list {pairs[0][1]!r}, but intercept is {intercept!r}. Use one spelling in both.",
+            kind=FailureKind.DIFFERENT_NAMES,
+        )
+    if features.is_long_table and (null_codes := sorted(NULL_SPELLINGS.intersection(unlisted_names))):
+        raise InvalidInputError(
+            f"The features have rows with a missing code ({format_names(null_codes)}). Fill it in or remove "
+            "the rows, or list that text in ignore_columns to leave them out.",
+            kind=FailureKind.DIFFERENT_NAMES,
+        )
+    # In a long table, some rows may have the weights' spelling of a code, and others another.
+    pairs = _find_near_names(unlisted_names, id_set if features.is_long_table else absent_ids)
+    pairs += _find_unpadded_names(unlisted_names, absent_ids, names)
+    pairs += [pair[::-1] for pair in _find_unpadded_names(absent_ids, unlisted_names, row_ids)]
+    if pairs:
+        raise InvalidInputError(
+            f"The features have {format_names([name for name, _ in pairs])} where the weights have "
+            f"{format_names([row_id for _, row_id in pairs])}. They differ only in white space, letter case, "
+            "invisible characters or a number's format. Use one spelling in both, or list the features' "
+            "name in ignore_columns if it is another feature.",
+            kind=FailureKind.DIFFERENT_NAMES,
+        )
+
+
+def _fold_spelling(name: str) -> str:
+    """Return `name` without its white space, letter case, invisible characters and a float's format."""
+    text = unicodedata.normalize("NFC", remove_invisible_characters(name)).replace(" ", "").casefold()
+    if not _FLOAT_PATTERN.fullmatch(text):
+        return text
+    return text.removesuffix(".0") if text.endswith(".0") else f"{Decimal(text):f}"
+
+
+def _find_near_names(names: Collection[str], other_names: Collection[str]) -> list[tuple[str, str]]:
+    if not (names and other_names):
+        return []
+    others_by_spelling = {_fold_spelling(other): other for other in sorted(other_names)}
+    return [(name, other) for name in names if (other := others_by_spelling.get(_fold_spelling(name)))]
+
+
+def _find_unpadded_names(
+    names: Collection[str], other_names: Collection[str], all_names: Iterable[str]
+) -> list[tuple[str, str]]:
+    """Pair each of `names` with one of `other_names` that has leading zeros, and is otherwise the same.
+
+    If any of `all_names`, the whole axis of `names`, has a leading zero, no integer column has lost them.
+    """
+    padded_names = sorted(filter(_PADDING_PATTERN.match, other_names))
+    if not (names and padded_names) or any(map(_PADDING_PATTERN.match, all_names)):
+        return []
+    padded_by_number = {_fold_spelling(_PADDING_PATTERN.sub("", name, 1)): name for name in padded_names}
+    return [(name, other) for name in sorted(names) if (other := padded_by_number.get(_fold_spelling(name)))]

@@ -1,0 +1,204 @@
+"""A term is 0 only if its name is truly absent: not in another role, and not in another spelling."""
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+import xarray as xr
+
+from privmm import InvalidInputError
+from privmm.cli.inputs import add_flag_hint
+from tests.client import test_matching
+
+client = test_matching.client
+COHORT = pd.DataFrame({"patient_id": ["p1", "p2"], "smoker": [1, 1], "age": [50, 60]})
+MODEL = pd.Series({"smoker": 1000, "age": 1, "rare": 7}, name="risk")
+LONG = {"long": "patient_id,code,value"}
+BOTH = {"missing_features": "zero", "missing_weights": "zero"}
+
+
+def create_source(role, directory):
+    """Return COHORT with `smoker` in another role than a feature, and the reader options."""
+    cells = COHORT.melt(["patient_id", "smoker"], var_name="code")
+    if role in ("key", "own_key", "outer_key", "file_key", "dataset_key"):
+        table = COHORT.assign(site="a")
+        table.to_parquet(directory, partition_cols=["smoker", "site"], index=False)
+    match role:
+        case "key":
+            return directory, {}
+        case "own_key":
+            return directory / "smoker=1", {}
+        case "outer_key":
+            return directory / "smoker=1/site=a", {}
+        case "file_key":
+            return next(directory.glob("*/*/*")), {}
+        case "dataset_key":
+            return ds.dataset(directory), {}
+        case "stored_key":
+            pl.from_pandas(COHORT).write_parquet(directory, partition_by="smoker")
+            return directory / "smoker=1", {}
+        case "long_key":
+            cells.to_parquet(directory, partition_cols=["smoker"], index=False)
+            return directory, LONG
+        case "long_column":
+            return cells, LONG
+        case "level":
+            return COHORT.set_index(["patient_id", "smoker"]), {"id_column": "patient_id"}
+        case "id_column":
+            return COHORT.drop(columns="patient_id"), {"id_column": "smoker"}
+    coordinates = {"feature": ["age"], "smoker": ("patient", [1, 1])}
+    return xr.DataArray([[50], [60]], coordinates, ["patient", "feature"]), {"row_ids": False}
+
+
+@pytest.mark.parametrize("is_stored", [False, True], ids=["source", "matrix"])
+@pytest.mark.parametrize(
+    "role",
+    [
+        *("key", "own_key", "outer_key", "file_key", "dataset_key", "stored_key", "long_key"),
+        *("long_column", "level", "id_column", "coordinate"),
+    ],
+)
+def test_name_in_another_role_is_zero_only_if_it_is_ignored(client, tmp_path, role, is_stored):
+    source, options = create_source(role, tmp_path)
+
+    def score(model, **overrides):
+        if is_stored:
+            return client.multiply(client.upload(source, **options, **overrides), model, **BOTH)
+        return client.multiply(source, model, features_options=options | overrides, **BOTH)
+
+    for name in ("smoker", "Smoker"):
+        with pytest.raises(InvalidInputError, match=f"weight '{name}': 'smoker'.*ignore_columns"):
+            score(MODEL.rename({"smoker": name}))
+    assert score(MODEL, ignore_columns=["smoker"]).ravel().tolist() == [50, 60]
+
+
+@pytest.mark.parametrize("role", ["key", "own_key", "outer_key", "stored_key"])
+def test_advice_for_a_partition_key_works(client, tmp_path, role):
+    cohorts, models = {"a": create_source(role, tmp_path / "in")[0]}, {"m": MODEL.drop("rare")}
+    for options in ({}, {"missing_weights": "zero"}, BOTH):
+        [cause] = client.run_batch(cohorts, models, tmp_path / "out", **options).failures.values()
+        hint = add_flag_hint(cause, "features", "weights")
+        assert "--features-option partition_columns" in hint and "--weights-option" not in hint
+    client.run_batch(cohorts, models, tmp_path / "out", features_options={"partition_columns": ["smoker"]})
+    assert np.load(tmp_path / "out/a__m.npy").ravel().tolist() == [1050, 1060]
+
+
+def test_weight_of_a_plink_column_is_refused_until_it_is_read(client, tmp_path):
+    (path := tmp_path / "a.raw").write_text("FID IID PAT MAT SEX PHENOTYPE rs1_A\nF1 I1 0 0 2 -9 1\n")
+    model, ignored_names = pd.Series({"SEX": 10, "rs1_A": 1, "rs2_G": 5}), ["FID", "PAT", "MAT", "PHENOTYPE"]
+    for source in (path, client.upload(path)):
+        with pytest.raises(InvalidInputError, match="'SEX' is one of PLINK's"):
+            client.multiply(source, model, missing_features="zero")
+    for names, expected in ((ignored_names, 21), ([*ignored_names, "SEX"], 1)):
+        options = {"features_options": {"ignore_columns": names}, "missing_features": "zero"}
+        assert client.multiply(path, model, **options).item() == expected
+
+
+def test_text_column_in_another_spelling_is_not_absent(client):
+    with pytest.raises(InvalidInputError, match="'Smoker' holds text"):
+        client.multiply(COHORT.drop(columns="smoker").assign(Smoker="yes"), MODEL, missing_features="zero")
+
+
+@pytest.mark.parametrize("is_long", [False, True], ids=["wide", "long"])
+def test_ignore_columns_resolves_a_near_match(client, is_long):
+    cohort, options = COHORT.rename(columns={"smoker": "SMOKER "}), {"ignore_columns": ["SMOKER"]}
+    if is_long:
+        cohort, options = cohort.melt("patient_id", var_name="code"), options | LONG
+    assert client.multiply(cohort, MODEL, features_options=options, **BOTH).ravel().tolist() == [50, 60]
+
+
+@pytest.mark.parametrize(
+    ("names", "row_ids"),
+    [(["0042"], ["042"]), (["250.00"], ["250.0"]), (["4111", "0389"], ["04111"]), (["co", "CO"], ["CO"])],
+    ids=str,
+)
+def test_distinct_codes_are_no_near_match(client, names, row_ids):
+    cohort, model = pd.DataFrame(1, ["p"], ["age", *names]), pd.Series(1, ["age", *row_ids])
+    assert client.multiply(cohort, model, **BOTH).item() == 1 + len({*names} & {*row_ids})
+
+
+@pytest.mark.parametrize("is_stored", [False, True], ids=["source", "matrix"])
+@pytest.mark.parametrize("code", ["50912.0", "Age", "NULL", r"\N", "nan"])
+def test_long_table_loses_no_row_to_a_second_spelling_or_a_null(client, tmp_path, code, is_stored):
+    (path := tmp_path / "a.csv").write_text(f"patient_id,code,value\n1,50912,1\n1,age,2\n2,{code},4\n")
+    model = pd.Series({"50912": 10, "age": 1})
+
+    def score(weights, **options):
+        if is_stored:
+            return client.multiply(client.upload(path, **LONG, **options), weights, missing_weights="zero")
+        return client.multiply(path, weights, features_options=LONG | options, missing_weights="zero")
+
+    with pytest.raises(InvalidInputError, match="ignore_columns") as error:
+        score(model)
+    assert repr(code) in str(error.value)
+    assert score(model, ignore_columns=[code]).ravel().tolist() == [12, 0]
+    assert score(pd.concat([model, pd.Series({code: 100})])).ravel().tolist() == [12, 400]
+
+
+@pytest.mark.parametrize("name", ["X.Intercept.", "b_Intercept", "X_cons"])
+def test_intercept_of_r_or_brms_is_not_absent(client, name):
+    model = MODEL.rename({"rare": name})
+    with pytest.raises(InvalidInputError, match=f"intercept='{name}'"):
+        client.multiply(COHORT, model, missing_features="zero")
+    assert client.multiply(COHORT, model, intercept=name).ravel().tolist() == [1057, 1067]
+
+
+def test_other_spelling_of_the_given_intercept_is_not_absent(client):
+    with pytest.raises(InvalidInputError, match="'B0', but intercept is 'b0'"):
+        client.multiply(COHORT, MODEL.rename({"rare": "B0"}), intercept="b0", **BOTH)
+
+
+def test_cohorts_that_pad_a_name_differently_share_its_weight(client, tmp_path):
+    cohorts = {"a": COHORT, "b": COHORT.rename(columns={"age": "age "}).iloc[:, ::-1]}
+    assert not client.run_batch(cohorts, {"m": MODEL}, tmp_path, **BOTH).failures
+    assert np.load(tmp_path / "b__m.npy").ravel().tolist() == [1050, 1060]
+
+
+def test_stored_bare_weights_use_every_column(client, tmp_path):
+    cohort = pd.DataFrame({"MRN": [100417], "age": [50], "sex": ["F"], "bmi": [20]})
+    weights = client.upload(np.array([[1], [10], [100]]))
+    with pytest.raises(InvalidInputError, match="'sex' does not have a numeric type"):
+        client.multiply(cohort, weights)
+    assert "'sex'" in client.run_batch({"a": cohort}, {"m": weights}, tmp_path).failures["a__m.npy"]
+
+
+def test_stored_long_table_is_matched_only_by_name(client):
+    cells, bare = COHORT.melt("patient_id", var_name="code"), client.upload(np.ones((2, 2), int))
+    stored = client.upload(cells, value_bits=8, **LONG)
+    for pair in ((stored, bare), (bare, stored)):
+        with pytest.raises(InvalidInputError, match="no positions"):
+            client.submit(*pair, match_by_position=True)
+    scores = client.multiply(stored, MODEL.drop("rare") / 3, as_float=True)
+    assert scores.ravel() == pytest.approx([1050 / 3, 1060 / 3], rel=1e-4)
+
+
+def test_long_table_without_rows_is_named_as_the_cause(client):
+    cells = COHORT.melt("patient_id", var_name="code")[:0]
+    with pytest.raises(InvalidInputError, match="no rows"):
+        client.multiply(cells, MODEL, features_options=LONG, missing_features="zero")
+
+
+def test_unknown_object_is_refused_by_its_type(client, tmp_path):
+    COHORT.to_parquet(path := tmp_path / "a.parquet")
+    for source in (pq.ParquetDataset(path), pq.ParquetFile(path)):
+        with pytest.raises(InvalidInputError, match=f"{type(source).__name__} is not a matrix.*dataset"):
+            client.multiply(source, MODEL)
+    fragment = next(ds.dataset(path).get_fragments())
+    assert client.multiply(fragment, MODEL.drop("rare")).ravel().tolist() == [1050, 1060]
+
+
+def test_exported_mark_keeps_numeric_feature_names(client, tmp_path):
+    (path := tmp_path / "m.csv").write_text(
+        "feature (not logistic),0,1\n201826,2,0\n320128,3,0\nintercept,1,4\n"
+    )
+    cohort = pd.DataFrame({"320128": [10], "201826": [100]})
+    assert client.multiply(cohort, path, intercept="intercept").tolist() == [[231, 4]]
+
+
+def test_quoted_name_is_no_option_in_a_hint():
+    assert (
+        add_flag_hint("row 'intercept' of a long table is bad", "a")
+        == "row 'intercept' of a long table is bad"
+    )

@@ -1,0 +1,140 @@
+"""Differential test: the same data gives the same scores, or the same refusal, through every kind of source.
+
+Each example draws a cohort and a model, and changes them in one way. The expected outcome comes from that
+change alone, so the sources cannot agree on a wrong one.
+"""
+
+import copy
+import dataclasses
+import itertools
+import re
+import zlib
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+from privmm import InvalidInputError
+from privmm.client.batch.packs import MIN_MODEL_COUNT
+from tests.client import test_matching
+
+client = test_matching.client
+LONG = {"long": "patient_id,code,value"}
+VOCABULARY = ["bmi", "HbA1c", "größe", "drug (oral)", "E11.9", "rs12_A", "428.0", "50811", "Na"]
+SOURCE_KINDS = ["csv", "parquet", "frame", "stream", "directory", "upload", "pack"]
+SOURCE_KINDS += ["long csv", "long frame", "long stream", "long directory", "long upload", "long pack"]
+NEAR_NAMES = {
+    "case": ("Sodium", "sodium"),
+    "inner_space": ("heart  rate", "heart rate"),
+    "no_break_space": ("heart\u00a0rate", "heart rate"),
+    "invisible": ("\u200bpulse", "pulse"),
+    "decomposed": ("ho\u0308he", "h\u00f6he"),
+    "float": ("50912.0", "50912"),
+    "exponent": ("1e+05", "100000"),
+    "lost_zeros": ("42", "042"),
+}
+CHANGES = ["none", "padded", "absent", "unlisted", "other_zeros", "id_name", "blank_id", "bare", *NEAR_NAMES]
+
+
+@dataclasses.dataclass
+class Example:
+    cohort: pd.DataFrame
+    model: pd.Series
+    options: dict
+    scores: list[int]
+    refusal: str | None = None
+    """A pattern that the error must match."""
+    is_bare: bool = False
+
+
+def draw_example(generator, change, options):
+    names = ["age", *generator.choice(VOCABULARY, generator.integers(1, 5), replace=False).tolist()]
+    row_ids = pd.Index([f"p{index}" for index in range(generator.integers(2, 7))], name="patient_id")
+    cohort = pd.DataFrame(generator.integers(1, 99, (len(row_ids), len(names))), row_ids, names)
+    model = pd.Series(generator.integers(1, 99, len(names)), names, name="risk").rename_axis("feature")
+    example = Example(cohort, model, options, (cohort @ model).tolist())
+    pair = {"other_zeros": ("0042", "042"), "absent": (None, "rare"), "unlisted": ("rare", None)}.get(change)
+    if change in NEAR_NAMES or pair:
+        name, row_id = (pair or NEAR_NAMES[change])[:: 1 if pair else generator.choice([1, -1])]
+        if name:
+            cohort[name] = 3
+        if row_id:
+            model[row_id] = 5
+        is_allowed = (not name or "missing_weights" in options) and (
+            not row_id or "missing_features" in options
+        )
+        if change in NEAR_NAMES:
+            example.refusal = f"{re.escape(repr(name))}.*{re.escape(repr(row_id))}"
+        elif not is_allowed:
+            example.refusal = "no weight row|no feature"
+    elif change == "padded":
+        cohort.rename(columns={names[0]: f"{names[0]} "}, inplace=True)
+        model.rename({names[0]: f"{names[0]} ", names[1]: f" {names[1]}"}, inplace=True)
+    elif change == "id_name":
+        model["patient_id"], example.refusal = 5, "no column for the weight 'patient_id'"
+    elif change == "blank_id":
+        cohort.rename({"p1": "  "}, inplace=True)
+        example.refusal = "missing row ID"
+    elif change == "bare":
+        example.is_bare, example.refusal = True, "share a name" if "missing_features" in options else None
+    return example
+
+
+def create_source(example, kind, directory):
+    """Return the source and its reader options."""
+    table, options = example.cohort.reset_index(), {}
+    if kind.startswith("long"):
+        table, options = table.melt("patient_id", var_name="code").iloc[::-1].reset_index(drop=True), LONG
+    path = directory / kind.replace(" ", "_")
+    match kind.removeprefix("long "):
+        case "csv":
+            table.to_csv(path := path.with_suffix(".csv"), index=False)
+            return path, options or {"header": True}
+        case "parquet":
+            table.to_parquet(path := path.with_suffix(".parquet"))
+        case "directory":
+            path.mkdir()
+            pl.from_pandas(table[:1]).write_parquet(path / "part-0.parquet")
+            pl.from_pandas(table[1:]).write_parquet(path / "part-1.parquet")
+        case "stream":
+            return pa.table(table).replace_schema_metadata().to_reader(2), options
+        case _:
+            return table, options
+    return path, options
+
+
+def compute_scores(client, example, kind, weights, directory):
+    source, options = create_source(example, kind, directory)
+    if kind.endswith("upload"):
+        source, options = client.upload(source, **options), {}
+    options = {"features_options": options, **example.options}
+    if not kind.endswith("pack"):
+        return client.multiply(source, weights, **options).ravel().tolist()
+    models = {f"m{index}": copy.copy(weights) for index in range(MIN_MODEL_COUNT)}
+    if failures := client.run_batch({"a": source}, models, directory / kind, **options).failures:
+        raise InvalidInputError(failures["a__m0.npy"])
+    return np.load(directory / kind / "a__m3.npy").ravel().tolist()
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_outcome_does_not_depend_on_the_source(client, tmp_path, change):
+    generator = np.random.default_rng(zlib.crc32(change.encode()))
+    choices = itertools.product([{}, {"missing_features": "zero"}], [{}, {"missing_weights": "zero"}])
+    for index, (feature_options, weight_options) in enumerate(choices):
+        example = draw_example(generator, change, feature_options | weight_options)
+        (directory := tmp_path / str(index)).mkdir()
+        example.model.to_csv(directory / "model.csv")
+        for kind in SOURCE_KINDS:
+            weights = [example.model, directory / "model.csv"][generator.integers(2)]
+            weights = example.model.to_numpy()[:, None] if example.is_bare else weights
+            if not example.options and generator.integers(3) == 0 and not kind.endswith("pack"):
+                weights = client.upload(weights)
+            refusal = "no positions" if example.is_bare and kind.startswith("long") else example.refusal
+            try:
+                outcome = compute_scores(client, example, kind, weights, directory)
+            except InvalidInputError as error:
+                outcome = str(error)
+            is_expected = re.search(refusal, str(outcome)) if refusal else outcome == example.scores
+            assert is_expected, (kind, example.options, outcome)
