@@ -114,6 +114,18 @@ class CollectedCell:
     def is_ready(self) -> bool:
         return self.phase is Phase.GATHERING and self.pieces.is_full and self.pieces.verifier is not None
 
+    def validate_state(self) -> None:
+        is_open = all(collector.is_open for collector in self.collectors)
+        for name, author in self._pending.items():
+            assert self._authors[name] is author and author.session.is_active and not author.is_direct, name
+            assert self.collectors and is_open == (author.forwarded_at < math.inf), name
+        for author in () if self.phase is Phase.DONE else self._list_accepted_authors().values():
+            assert author.name not in self._pending and not author.is_direct, author.name
+            assert author.part_hashes == [item.part_hashes[author.name] for item in self.collectors]
+        is_awaiting = any(collector.reply.expected_sizes for collector in self.collectors)
+        assert is_awaiting == (self.phase in (Phase.RECEIVING, Phase.AUDITING)), self.phase
+        assert self.phase is not Phase.RECEIVING or self.pieces.is_full
+
     # Collectors.
 
     def open_collections(self) -> None:

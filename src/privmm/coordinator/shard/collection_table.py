@@ -153,6 +153,17 @@ class CollectionTable:
             cell.finish_check(wrong_result)
             self._request_results()
 
+    def validate_state(self) -> None:
+        """Raise AssertionError if two records disagree. Only tests call it."""
+        assert self._has_timer or not self.cells, "open cells have no deadlines"
+        assert self.cells_by_collection == {
+            collector.collection_id: (cell, prime_index)
+            for cell in self.cells.values()
+            for prime_index, collector in enumerate(cell.collectors)
+        }
+        for cell in self.cells.values():
+            cell.validate_state()
+
     # What the cells record and ask.
 
     def get_time(self) -> float:

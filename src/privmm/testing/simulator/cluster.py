@@ -22,6 +22,7 @@ from privmm.planning.planner import (
     Problem,
     get_min_recovery_threshold,
 )
+from privmm.planning.quorums import get_worker_name
 from privmm.protocol.counters import Counters
 from privmm.protocol.specs import JobSpec, Run, SegmentSpec
 from privmm.scheduling import events
@@ -106,6 +107,8 @@ class SimulatedCluster:
         self.settings, self.clock = settings, Clock(seed)
         self.term = SimulatedTerm(self, 0)
         self.totals, self.used_mac_count, self.excluded_keys = Counters(), 0, set[str]()
+        self.contradicted_names: set[str] = set()
+        """The collectors whose part in an audit lacked the hash that they had reported."""
         self.byte_counts = Counter[str]()
         """What the coordinators' links carried, by kind. Traffic between two of them counts at both."""
         self.task_count, self.wave_counts = 0, Counter[SegmentSpec]()
@@ -171,7 +174,8 @@ class SimulatedCluster:
     def remove_worker(self, key: str) -> None:
         self.workers[key].is_connected = False
         for shard in self.shards.values():
-            shard.remove_session(key)
+            for session_key in [item for item in shard.sessions if get_worker_name(item) == key]:
+                shard.remove_session(session_key)
         self.term.send_event(events.WorkerLeft(key))
 
     def start_failover(self, detection_s: float, crashed_coordinator: str | None = None) -> None:
@@ -237,8 +241,13 @@ class SimulatedCluster:
             ):
                 raise TimeoutError(f"{len(self._jobs)} jobs are unfinished after {timeout_s} s")
             run_ids.pop()
-        self.scheduler.validate_state()
+        self.validate_state()
         return self.clock.now - started_at
+
+    def validate_state(self) -> None:
+        self.scheduler.validate_state()
+        for shard in self.shards.values():
+            shard.piece_receiver.state.collections.validate_state()
 
     def run_for(self, duration_s: float) -> None:
         self.clock.run_until(lambda: False, duration_s)

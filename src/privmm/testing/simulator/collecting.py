@@ -14,6 +14,7 @@ from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.field.primes import get_packed_size
 from privmm.planning.cost_model import S_PER_PIECE_BYTE
 from privmm.planning.memory import get_role_memory_bytes
+from privmm.planning.quorums import get_worker_name
 from privmm.protocol import collecting_messages as messages
 from privmm.protocol.commands import Message, OpenCell, Task
 from privmm.protocol.peer_messages import Peer
@@ -28,7 +29,7 @@ if TYPE_CHECKING:
     from privmm.testing.simulator.shard import SimulatedShard
     from privmm.testing.simulator.worker import SimulatedWorker
 
-_RIGHT, _WRONG = b"right", b"wrong"
+RIGHT, WRONG = b"right", b"wrong"
 """The content of a piece, a part or a result. A part's is also its hash."""
 _PAD_S_PER_BYTE, _HASH_S_PER_BYTE, _INTERPOLATION_S_PER_BYTE = 2e-10, 6e-10, 5e-10
 """For each byte of a part. journal/collecting.md has the measurements."""
@@ -36,7 +37,7 @@ _PAD_S_PER_BYTE, _HASH_S_PER_BYTE, _INTERPOLATION_S_PER_BYTE = 2e-10, 6e-10, 5e-
 
 class _Verifier:
     def check_packed_piece(self, point: int, packed: bytes) -> bool:
-        return packed == _RIGHT
+        return packed == RIGHT
 
 
 class _PartStore(PartStore):
@@ -53,7 +54,7 @@ class _PartStore(PartStore):
 
     def prepare_results(self, request: messages.Interpolate, rows: list[int]) -> Callable[[slice, int], Any]:
         is_honest = self._worker.profile.behavior != "bad_collector"
-        content = _RIGHT if is_honest and all(self.contents[row] == _RIGHT for row in rows) else _WRONG
+        content = RIGHT if is_honest and all(self.contents[row] == RIGHT for row in rows) else WRONG
 
         def interpolate_range(byte_range: slice, count: int) -> memoryview:
             size_bytes = get_packed_size(count)
@@ -72,7 +73,7 @@ class _Collector(Collector):
 
 def add_collecting_roles(network: SimulatedNetwork, worker: "SimulatedWorker") -> None:
     def pad_piece(task: Task, piece: object, pad_key: bytes) -> HashedParts:
-        size_bytes, content = get_piece_size(task.a, task.b), _RIGHT if worker.count_piece() else _WRONG
+        size_bytes, content = get_piece_size(task.a, task.b), RIGHT if worker.count_piece() else WRONG
         network.thread.reserve_time(size_bytes * (2 * _PAD_S_PER_BYTE + _HASH_S_PER_BYTE))
         part = create_payload(size_bytes // task.a.prime_count, content)
         return [] if worker.profile.behavior == "silent" else [(part, content)] * task.a.prime_count
@@ -113,7 +114,7 @@ class SimulatedPieceReceiver(SimulatedRole):
             self.state.close_cell(cell_id)
 
     def receive_piece(self, key: str, task: Task, is_right: bool) -> None:
-        piece = ReceivedPiece(key, self._cluster.workers[key].identity, _RIGHT if is_right else _WRONG)
+        piece = ReceivedPiece(key, self._cluster.workers[key].identity, RIGHT if is_right else WRONG)
         duration_s = self._shard.message_s + get_piece_size(task.a, task.b) * S_PER_PIECE_BYTE / 2
         checked_at = self._shard.processor.reserve_time(duration_s)
         self._clock.call_at(checked_at, self.state.receive_piece, task.cell_id, piece)
@@ -151,7 +152,7 @@ class SimulatedPieceReceiver(SimulatedRole):
     # The PieceReceiverState's actions.
 
     def send_grant(self, worker_key: str, cell_id: int) -> bool:
-        worker = self._cluster.workers[worker_key]
+        worker = self._cluster.workers[get_worker_name(worker_key)]
         self._clock.send_message(worker.state.receive_grant, cell_id)
         return worker.is_connected
 
@@ -171,9 +172,9 @@ class SimulatedPieceReceiver(SimulatedRole):
     def start_check(self, cell: CollectedCell) -> None:
         wrong_result = None
         for index, collector in enumerate(cell.collectors):
-            if wrong_result is None and collector.results[0].content == _WRONG:
+            if wrong_result is None and any(item.content == WRONG for item in collector.results):
                 points = [
-                    point for point, item in cell.used_authors.items() if item.part_hashes[index] == _WRONG
+                    point for point, item in cell.used_authors.items() if item.part_hashes[index] == WRONG
                 ]
                 wrong_result = WrongResult(index, points[0] if len(points) == 1 else None)
         size_bytes = cell.code.recovery_threshold * cell.pieces.piece_size_bytes
@@ -186,4 +187,7 @@ class SimulatedPieceReceiver(SimulatedRole):
         self, cell: CollectedCell, author: AuthorRecord, prime_index: int, payload: Any
     ) -> bool | None:
         self._shard.processor.reserve_time(payload.nbytes * (2 * _PAD_S_PER_BYTE + _HASH_S_PER_BYTE))
-        return bool(payload.content == _RIGHT) if payload.content == author.part_hashes[prime_index] else None
+        if payload.content == author.part_hashes[prime_index]:
+            return bool(payload.content == RIGHT)
+        self._cluster.contradicted_names.add(cell.collectors[prime_index].session.identity.name)
+        return None

@@ -58,7 +58,10 @@ class SimulatedDealer(Dealer):
 class SimulatedRecipient(Recipient):
     def __init__(self, cluster: "SimulatedCluster", worker: "SimulatedWorker") -> None:
         super().__init__(worker.network, self, worker.profile.memory_bytes, cluster.clock.random)
-        self._cluster, self._worker, self.send_report = cluster, worker, worker.send_report
+        self._cluster, self._worker = cluster, worker
+
+    def send_report(self, message: Message) -> None:
+        self._worker.send_report(message)
 
     def needs_tiles(self, spec: ShareSpec, tiles: range) -> bool:
         return self._worker.cache.begin_tiles(spec, tiles) is not None

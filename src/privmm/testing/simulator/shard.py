@@ -77,6 +77,13 @@ class SimulatedShard:
         endpoint = PeerEndpoint(worker.network.peer.fingerprint, 1 if worker.profile.has_peer_port else None)
         self.directory.add_session(session, endpoint, worker.key)
 
+    def add_extra_session(self, worker: SimulatedWorker, key: str) -> None:
+        """Open a connection that the scheduler does not know. It uses the directory of the worker's first."""
+        if first := self.sessions.get(worker.key):
+            self.sessions[key] = SimulatedSession(self._cluster, self, worker)
+            self.sessions[key].key = key
+            self.directory.send_update(first)
+
     def remove_session(self, key: str) -> None:
         if session := self.sessions.pop(key, None):
             session.is_active = False

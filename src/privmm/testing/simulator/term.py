@@ -42,7 +42,7 @@ class SimulatedTerm:
         cluster.scheduler_cpu_s += time.thread_time() - started_at
         cluster.event_count += 1
         if cluster.event_count % _EVENTS_PER_VALIDATION == 0:
-            self.scheduler.validate_state()
+            cluster.validate_state()
         self._schedule_advance()
 
     # The Scheduler's Outbox.

@@ -14,7 +14,7 @@ from privmm.protocol.specs import ShareSpec, WorkerStatus, count_task_macs, get_
 from privmm.scheduling.events import Event, WorkerJoined, WorkerReported
 from privmm.testing.profile import STALL_FACTOR, falsify_status
 from privmm.testing.simulator.clock import MESSAGE_LATENCY_S, Resource
-from privmm.testing.simulator.collecting import add_collecting_roles
+from privmm.testing.simulator.collecting import WRONG, add_collecting_roles
 from privmm.testing.simulator.peers import SimulatedNetwork
 from privmm.worker.share_cache import CachedShare, ShareCache
 from privmm.worker.state import WorkerState, WorkerTask
@@ -65,7 +65,7 @@ class SimulatedWorker:
             profile.memory_bytes,
             profile.disk_bytes,
             {},
-            self.send_report,
+            lambda message: self.send_report(message),
             lambda: self.state.start_tasks(),
         )
         self.state: WorkerState = WorkerState(self, self.cache, cluster.shards, profile.thread_count)
@@ -77,7 +77,7 @@ class SimulatedWorker:
         self._traffic_s = 0.0
         """The time that bytes and peer roles have taken of the whole processor. They preempt a task."""
         self._unsent_events = deque[Event]()
-        self._uploads = deque[tuple[str, Task]]()
+        self._uploads = deque[tuple[str, Task, object]]()
         self._piece_count, self._reported_at, self._reconnect_at = 0, 0.0, 0.0
 
     def set_profile(self, profile: SimulatedProfile) -> None:
@@ -201,7 +201,7 @@ class SimulatedWorker:
         if self.profile.behavior != "silent" and (
             is_granted or self._is_answer_due(task.cell_id, self.send_piece, shard, task, piece)
         ):
-            self._uploads.append((shard, task))
+            self._uploads.append((shard, task, piece))
             if len(self._uploads) == 1:
                 self._start_upload()
 
@@ -245,15 +245,15 @@ class SimulatedWorker:
 
     def _start_upload(self) -> None:
         if self._uploads and self.is_connected:
-            shard, task = self._uploads[0]
+            shard, task, _ = self._uploads[0]
             size_bytes = get_piece_size(task.a, task.b)
             carried_at = self._cluster.shards[shard].begin_piece(self.key, task.cell_id, size_bytes)
             self._clock.call_at(self.upload_bytes(size_bytes), self._finish_upload, carried_at)
 
     def _finish_upload(self, carried_at: float) -> None:
         """`carried_at` is when the coordinator's link has carried the piece."""
-        shard, task = self._uploads.popleft()
-        is_right = self.count_piece()
+        shard, task, piece = self._uploads.popleft()
+        is_right = self.count_piece() and piece != WRONG
         if self.is_connected:
             arrived_at = max(carried_at, self._clock.now) + MESSAGE_LATENCY_S
             self._clock.call_at(
