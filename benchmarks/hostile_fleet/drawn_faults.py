@@ -174,9 +174,7 @@ def main():
                     f"{seed}: {outcome.ratio:.2f}x, {sorted(outcome.violations)}: {outcome.description}",
                     flush=True,
                 )
-    print(
-        f"{len(seeds)} seeds: median {statistics.median(ratios):.2f}x, worst {max(ratios):.2f}x; {dict(counts)}"
-    )
+    print(f"median {statistics.median(ratios):.2f}x, worst {max(ratios):.2f}x, violations: {dict(counts)}")
 
 
 if __name__ == "__main__":

@@ -3,9 +3,12 @@
 import numpy as np
 import pytest
 
-from privmm.coding.decoding import WrongResult, decode_stripe, finish_interpolation
+from privmm.coding import decoding
+from privmm.coding.decoding import WrongResult, decode_stripe, finish_interpolation, is_result_forged
 from privmm.coding.pads import add_pad, generate_pad, split_residues
 from privmm.coding.parameters import Code
+from privmm.field import packed_rows
+from privmm.field.aes import HAS_AES
 from privmm.field.packed_rows import RowCombiner
 from privmm.field.packing import pack_residues, unpack_residues
 from privmm.field.pad_streams import PAD_RANGE_LENGTH, RANGE_SIZE, SPARE_COUNT, add_sampled_pad
@@ -128,9 +131,21 @@ class Collection:
             )
         return results
 
+    def list_direct_pieces(self):
+        return {point: pack_piece(piece) for point, piece in self.pieces.items() if point not in self.keys}
+
     def finish(self, results):
-        direct = {point: pack_piece(piece) for point, piece in self.pieces.items() if point not in self.keys}
-        return finish_interpolation(self.verifier, self.keys, direct, results)
+        return finish_interpolation(self.verifier, self.keys, self.list_direct_pieces(), results)
+
+    def is_forged(self, prime_index, result):
+        residues = {point: self.pieces[point][prime_index].ravel() for point in self.keys}
+        parts = [
+            add_pad(pack_part(values, prime_index), self.keys[point], prime_index, values.size).data
+            for point, values in residues.items()
+        ]
+        return is_result_forged(
+            self.verifier, self.keys, self.list_direct_pieces(), prime_index, result, parts
+        )
 
 
 @pytest.mark.parametrize(
@@ -158,6 +173,52 @@ def test_blocks_are_the_same_without_aes_instructions(monkeypatch):
     monkeypatch.setattr("privmm.coding.decoding.HAS_AES", False)
     assert expected.dtype == np.uint8
     assert np.array_equal(collection.finish(collection.compute_results()), expected)
+
+
+@pytest.mark.parametrize("prime_index", [0, 3])
+@pytest.mark.parametrize("change", [0, 1, 0xFF], ids=["right", "wrong", "out of range"])
+@pytest.mark.parametrize(("height", "width", "direct_count"), [(3, 2, 0), (151, 241, 2)])
+def test_only_a_changed_result_is_forged(prime_index, change, height, width, direct_count):
+    collection = Collection(Code(3, 1, 2, 2, 2, 4), height, width, direct_count)
+    result = collection.compute_results()[prime_index]
+    result[-1][:2] = change if change == 0xFF else result[-1][:2] ^ np.array([change, 0], np.uint8)
+    assert collection.is_forged(prime_index, result) == bool(change)
+
+
+@pytest.mark.parametrize("fault_rate", [0.3, 1])
+def test_a_faulty_kernel_finds_no_right_result_forged(monkeypatch, fault_rate):
+    """A rate of 1 is a wrong kernel. The other is a bad processor, which may fail in any of the steps."""
+    collection, rng = Collection(Code(3, 1, 2, 2, 2, 4), 15, 24), np.random.default_rng(0)
+    results, combine_rows = collection.compute_results(), RowCombiner.combine_rows
+    assert not isinstance(collection.finish(results), WrongResult)
+
+    def combine_wrongly(self, sources, count, out, addend=None):
+        is_valid = combine_rows(self, sources, count, out, addend)
+        out[0, 0] ^= rng.random() < fault_rate
+        return is_valid
+
+    monkeypatch.setattr(RowCombiner, "combine_rows", combine_wrongly)
+    assert any(isinstance(collection.finish(results), WrongResult) for _ in range(5))
+    assert not any(collection.is_forged(1, results[1]) for _ in range(50))
+
+
+def test_the_library_replaces_a_pad_kernel_that_differs_from_it(monkeypatch):
+    collection, open_streams = Collection(Code(3, 1, 2, 2, 2, 4), 15, 24), packed_rows.open_streams
+    expected = collection.finish(collection.compute_results())
+    assert decoding.is_pad_kernel_correct() == HAS_AES
+    monkeypatch.setattr(packed_rows, "open_streams", lambda keys: open_streams([key[::-1] for key in keys]))
+    monkeypatch.setattr(decoding, "is_pad_kernel_correct", decoding.is_pad_kernel_correct.__wrapped__)
+    assert not decoding.is_pad_kernel_correct()
+    assert np.array_equal(collection.finish(collection.compute_results()), expected)
+
+
+def test_a_collectors_own_errors_point_to_no_author():
+    """With two blocks, one repetition alone would match one of the R columns in about R of 4,000 tries."""
+    collection, rng = Collection(Code(2, 1, 1, 60, 60, 4), 8, 8), np.random.default_rng(0)
+    results = collection.compute_results()
+    for _ in range(300):
+        results[0][0] = np.concatenate([pack_part(rng.integers(-2000, 2000, 32), 0) for _ in range(2)])
+        assert collection.finish(results) == WrongResult(0, None)
 
 
 @pytest.mark.parametrize("liar_count", [1, 2])

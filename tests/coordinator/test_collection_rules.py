@@ -17,6 +17,7 @@ from privmm.coordinator.shard.collector_timing import CollectorTiming, Reply
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.piece_receiver import PieceReceiver
 from privmm.protocol import collecting_messages as messages
+from privmm.protocol.commands import RolePauses
 from privmm.protocol.counters import Counters
 from privmm.protocol.messages import Offer
 from privmm.protocol.peer_messages import PeerEndpoint
@@ -44,19 +45,25 @@ class Cell:
             session.send_message = Mock()
             directory.add_session(session, PeerEndpoint(HASH, 9), "host")
         self.collectors, self.authors = sessions[:2], sessions[3:]
-        self.table = CollectionTable(self.actions, self.receiver, {s.key: s for s in sessions}, directory)
-        pieces, geometry = (
-            CellPieces(Mock(), 1, RECOVERY_THRESHOLD, 1),
-            Mock(code=SHARING.code, block_width=width),
-        )
-        pieces.set_verifier(Mock())
-        command = Mock(cell_id=1, size_class=1, collector_keys=["1", "2", "3"], link_bytes_per_second=1e8)
-        gates = [create_gate(sessions[: count_holders(side)]) for side in "ab"]
-        self.table.open_cell(command, pieces, geometry, geometry, gates)
-        self.cell = self.table.cells[1]
+        self.sessions = {session.key: session for session in sessions}
+        self.table = CollectionTable(self.actions, self.receiver, self.sessions, directory)
+        self._geometry = Mock(code=SHARING.code, block_width=width)
+        self._gates = [create_gate(sessions[: count_holders(side)]) for side in "ab"]
+        self.cell = self.open_cell(1)
         self.ids = [collector.collection_id for collector in self.cell.collectors]
-        for collector, collection_id in zip(self.collectors, self.ids, strict=True):
-            self.table.receive_message(collector, messages.CollectionOpened(collection_id, True), None)
+
+    def open_cell(self, cell_id):
+        pieces = CellPieces(Mock(), 1, RECOVERY_THRESHOLD, 1)
+        pieces.set_verifier(Mock())
+        command = Mock(
+            cell_id=cell_id, size_class=1, collector_keys=["1", "2", "3"], link_bytes_per_second=1e8
+        )
+        self.table.open_cell(command, pieces, self._geometry, self._geometry, self._gates)
+        for collector in self.table.cells[cell_id].collectors:
+            self.table.receive_message(
+                collector.session, messages.CollectionOpened(collector.collection_id, True), None
+            )
+        return self.table.cells[cell_id]
 
     def push_parts(self, author, held_hash=HASH, reporters=None):
         self.cell.receive_offer(author, Offer(1, 1e8))
@@ -139,11 +146,11 @@ def test_a_result_from_before_a_withdrawal_is_not_checked():
     assert not cell.send_payload(0, request_id=stale_id) and cell.send_payload(0)
 
 
-def test_a_collector_that_returns_another_part_frames_no_author():
+def test_a_collector_that_contradicts_its_own_hash_is_excluded_and_frames_no_author():
     cell = Cell().start_audit()
     cell.actions.check_part.return_value = None
     cell.send_payload(0)
-    assert cell.list_excluded_names() == [] and cell.list_failed_keys() == ["1"]
+    assert cell.list_excluded_names() == cell.list_failed_keys() == ["1"]
 
 
 def test_the_audit_tests_only_a_part_with_its_authors_hash():
@@ -163,7 +170,105 @@ def test_a_collector_is_excluded_only_once_every_used_part_has_passed(has_wrong_
     for _ in range(1 + RECOVERY_THRESHOLD):
         assert cell.list_excluded_names() in ([], ["5"])
         cell.send_payload(0)
+    assert cell.actions.start_interpolation.called != has_wrong_part
+    if not has_wrong_part:
+        assert cell.list_excluded_names() == []
+        cell.table.finish_audit(cell.cell, is_forged=True)
     assert cell.list_excluded_names() == [excluded_name]
+
+
+def test_a_shard_whose_own_interpolation_proves_nothing_blames_nobody_and_stops_collecting():
+    cell = Cell().start_audit()
+    for _ in range(RECOVERY_THRESHOLD):
+        cell.send_payload(0)
+    other = cell.open_cell(2)
+    cell.table.finish_audit(cell.cell, is_forged=False)
+    assert cell.list_excluded_names() == cell.list_failed_keys() == []
+    assert not (cell.cell.collectors or other.collectors)
+    cell.clock.run_until(lambda: False, 61)
+    assert cell.open_cell(3).collectors
+
+
+def test_another_collector_cannot_end_an_audit_by_leaving():
+    cell = Cell().start_audit()
+    cell.collectors[1].is_active = False
+    cell.clock.run_until(lambda: False, 1)
+    cell.actions.check_part.return_value = None
+    assert cell.send_payload(0) and cell.list_excluded_names() == ["1"]
+
+
+def test_a_lost_role_is_lost_in_every_open_cell_and_as_a_spare():
+    cell = Cell().fill()
+    cells = cell.cell, cell.open_cell(2)
+    cell.table.set_pauses(RolePauses({"3": (1, 60.0)}, {"1": (1, 60.0)}))
+    assert {collector.session.key for item in cells for collector in item.collectors} == {"2"}
+    cell.clock.run_until(lambda: False, 61)
+    assert cell.open_cell(3).collectors[0].session.key == "1"
+
+
+def test_further_connections_of_one_worker_make_no_collector_unreachable():
+    cell = Cell()
+    for index in range(4):
+        session = Session(int(cell.authors[0].key))
+        session.key, session.send_message = f"{session.key}/{index}", Mock()
+        cell.sessions[session.key] = session
+        (other := cell.open_cell(2 + index)).receive_offer(session, Offer(2 + index, 1e8))
+        other.record_push_failure(session, other.collectors[0])
+    cell.clock.run_until(lambda: False, 1)
+    assert cell.list_failed_keys() == []
+
+
+@pytest.mark.parametrize("is_duplicate", [False, True])
+def test_only_the_end_of_an_authors_own_connection_ends_its_push(is_duplicate):
+    cell = Cell()
+    cell.cell.receive_offer(author := cell.authors[0], Offer(1, 1e8))
+    cell.table.remove_worker(f"{author.key}/duplicate" if is_duplicate else author.key, author.key)
+    assert cell.receiver.report_push.call_args.args == (1, author.key, is_duplicate)
+    cell.clock.run_until(lambda: False, 10)
+    assert cell.receiver.grant_piece.called == is_duplicate
+
+
+def test_a_collectors_false_hashes_shorten_no_timeout():
+    cell = Cell()
+    timeout_s, authors = cell.cell.get_push_timeout_s(0), cell.authors[:RECOVERY_THRESHOLD]
+    for author in cell.authors:
+        cell.cell.receive_offer(author, Offer(1, 1e8))
+    hashes = {author.key: OTHER_HASH for author in cell.authors}
+    cell.table.receive_message(cell.collectors[0], messages.PartsHeld(cell.ids[0], hashes), None)
+    for author in authors:
+        cell.table.receive_message(author, messages.PartsPushed(cell.ids[0], [HASH] * 2), None)
+    assert cell.cell.get_push_timeout_s(0) == timeout_s
+
+
+def test_malicious_authors_alone_set_no_timeout_and_charge_no_collector():
+    cell = Cell()
+    timeout_s, (liar, *authors) = cell.cell.get_push_timeout_s(0), cell.authors[:RECOVERY_THRESHOLD]
+    cell.push_parts(liar, reporters=[cell.collectors[0]] * 2)
+    assert cell.cell.get_push_timeout_s(0) == timeout_s
+    for author in authors:
+        cell.push_parts(author)
+    cell.clock.run_until(lambda: False, 0.4)
+    cell.table.receive_message(cell.collectors[1], messages.PartsHeld(cell.ids[1], {liar.key: HASH}), None)
+    assert cell.cell.phase is Phase.RECEIVING and not any(cell.cell.delays_s.values())
+
+
+def test_a_collector_whose_reports_wait_behind_its_result_is_not_unreachable():
+    cell = Cell().fill()
+    other = cell.open_cell(2)
+    for author in cell.authors:
+        other.receive_offer(author, Offer(2, 1e8))
+        other.record_author_hashes(author, [HASH] * 2)
+    cell.clock.run_until(lambda: False, 2)
+    assert cell.list_failed_keys() == [] and not cell.receiver.grant_piece.called
+
+
+def test_a_collector_cannot_use_its_slack_again_for_every_result():
+    timing, timeouts_s = CollectorTiming(), []
+    for started_at in 0.0, 3.0, 100.0:
+        timing.add_reply("slow", reply := Reply(started_at, deque([10])))
+        timeouts_s.append(timing.get_reply_deadline(reply, started_at) - started_at)
+        timing.finish_reply("slow", reply, started_at + timeouts_s[-1] - 0.1)
+    assert timeouts_s == pytest.approx([3, 0.6, 3], abs=0.01)
 
 
 def test_a_collector_that_starts_fast_and_stalls_makes_no_other_late():
@@ -263,7 +368,9 @@ def test_a_shard_collects_nothing_for_a_minute_once_most_collectors_have_failed(
 def test_a_delaying_collector_is_chosen_last_until_the_others_have_caused_as_much_delay():
     workers = [Mock(history=WorkerHistory()) for _ in range(10)]
     histories = {str(index): worker.history for index, worker in enumerate(workers)}
-    roles = PeerRoles(Mock(histories=histories, iterate_workers=lambda _: workers, max_malicious_count=1), 0)
+    roles = PeerRoles(
+        Mock(histories=histories, iterate_workers=lambda _: workers, max_malicious_count=1), Mock(), 0
+    )
     roles.find_peers, roles._is_slow = Mock(), lambda worker: False
     roles.record_delays({"0/instance": 5.0})
     last_count = 0

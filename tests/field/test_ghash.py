@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
+from privmm.coding import dealing
 from privmm.coding.dealing import compute_tile_macs
 from privmm.coding.geometry import Slicing
+from privmm.field import ghash
 from privmm.field.gemm import multiply
 from privmm.field.packing import pack_residues
 from privmm.field.polynomial import build_vandermonde
@@ -32,3 +34,13 @@ def test_macs_equal_the_gmac_of_each_tile(prime_count, point_count, exponent_cou
         expected.append(context.tag)
     slicing = Slicing(prime_count, exponents, 1, 1, [size])
     assert compute_tile_macs(slicing, position, coefficients, points, keys) == expected
+
+
+def test_the_library_replaces_a_kernel_that_differs_from_it(monkeypatch):
+    coefficients, open_streams = np.ones((2, 3, 4096), np.int16), ghash.open_streams
+    arguments = Slicing(2, [0, 1, 2], 1, 1, [4096]), 0, coefficients, [5], [bytes(range(32))]
+    expected = compute_tile_macs(*arguments)
+    assert dealing.is_mac_kernel_correct() == ghash.HAS_GHASH
+    monkeypatch.setattr(ghash, "open_streams", lambda keys: open_streams([key[::-1] for key in keys]))
+    monkeypatch.setattr(dealing, "is_mac_kernel_correct", dealing.is_mac_kernel_correct.__wrapped__)
+    assert not dealing.is_mac_kernel_correct() and compute_tile_macs(*arguments) == expected

@@ -1,11 +1,13 @@
 """The choice of dealers and collectors, and the life of a collected cell."""
 
 import pytest
+from msgspec.structs import replace
 
 from privmm.planning.paths import Paths
-from privmm.protocol.commands import OpenCell, SendSegment, Task
+from privmm.protocol.commands import OpenCell, RolePauses, SendSegment, Task
 from privmm.protocol.messages import PeerReport, ShareLost
 from privmm.scheduling import events
+from privmm.scheduling.history import RolePause
 from tests.scheduling.harness import RECOVERY_THRESHOLD, Harness, list_sharing_ids
 
 FORCED, DEALT, COLLECTED = Paths(True, True, True), Paths(is_dealt=True), Paths(is_collected=True)
@@ -211,3 +213,73 @@ def test_a_collector_that_a_shard_found_late_collects_no_more_even_after_a_resta
         harness.send_event(events.CellClosed(harness.cell_ids[-1]))
         harness.add_job(f"k{index}", paths=COLLECTED)
     assert {key for keys in list_collectors(harness)[1:] for key in keys} == set(harness.keys) - {late_key}
+
+
+def get_role_state(harness, key):
+    return harness.scheduler.peer_roles.get_state(harness.scheduler.fleet.workers[key])
+
+
+def test_a_lost_role_reaches_every_shard_and_the_next_scheduler():
+    harness = Harness(shard_count=2, has_peer_port=True)
+    for _ in range(2):
+        harness.advance(61)
+        harness.send_event(events.CollectionFailed(0, ["w0"]))
+    harness.commands.clear()
+    harness.advance()
+    harness.send_event(events.ShardJoined("c/2", 1 << 30))
+    harness.advance()
+    pauses = dict(harness.list_commands(RolePauses))
+    assert pauses == dict.fromkeys(("c/0", "c/1", "c/2"), RolePauses({}, {"w0": (2, 120)}))
+    successor = Harness(has_peer_port=True)
+    successor.send_event(replace(pauses["c/0"], age_s=20))
+    for duration_s, state in (99, "stopped"), (2, "active"):
+        successor.advance(duration_s)
+        assert get_role_state(successor, "w0") == state and get_role_state(successor, "w1") == "active"
+
+
+@pytest.mark.parametrize(("interval_s", "pause_s"), [(100, 120), (4000, 60)])
+def test_a_pause_doubles_unless_the_last_was_long_ago(interval_s, pause_s):
+    pause = RolePause()
+    for now in 1, interval_s:
+        pause.start(now)
+    assert pause.ends_at == interval_s + pause_s
+
+
+def test_a_task_that_waits_for_collectors_has_a_deadline_and_is_not_blamed():
+    harness = Harness(RECOVERY_THRESHOLD, has_peer_port=True)
+    harness.add_job("j", paths=COLLECTED)
+    harness.deliver_shares()
+    key, *others = harness.list_assignees()
+    harness.send_event(events.PiecesChecked(harness.cell_ids[0], others, [], False, {key: True}))
+    harness.advance(30)
+    assert harness.count_tasks(key) == 1 and not harness.scheduler.fleet.overdue
+    harness.advance(10)
+    assert harness.count_tasks(key) > 1
+
+
+def test_a_small_worker_retains_only_the_pieces_that_fit_its_memory():
+    harness = Harness(RECOVERY_THRESHOLD - 1, held=list_sharing_ids("j", 40), has_peer_port=True)
+    harness.add_worker("small", list_sharing_ids("j", 40), memory_bytes=3 << 20)
+    harness.add_job("j", 40, reused="ab", paths=COLLECTED)
+    for index in range(40):
+        harness.deliver_pieces([*harness.keys, "small"], index)
+    piece_bytes = harness.scheduler.window.cells[harness.cell_ids[0]].piece_bytes
+    cancelled_keys = [key for index in range(40) for key in harness.list_cancelled(index)]
+    assert set(cancelled_keys) == {"small"} and (39 - len(cancelled_keys)) * piece_bytes < 0.1 * (3 << 20)
+    harness.commands.clear()
+    for cell_id in harness.cell_ids:
+        harness.send_event(events.PiecesWithdrawn(cell_id, ["small"]))
+    assert harness.count_tasks("small") == 40 - len(cancelled_keys)
+
+
+def test_only_a_tested_part_excuses_a_workers_interruptions():
+    harness = Harness(RECOVERY_THRESHOLD + 1, has_peer_port=True)
+    harness.add_job("j", paths=COLLECTED)
+    authors, histories = harness.list_assignees(), harness.scheduler.fleet.histories
+    [spare_key], [cell_id] = set(harness.keys) - set(authors), harness.cell_ids
+    for key in harness.keys:
+        histories[key].interruption_count = 5
+    harness.send_event(events.PiecesChecked(cell_id, authors, [spare_key], False))
+    assert all(histories[key].is_unreliable for key in harness.keys)
+    harness.send_event(events.CellClosed(cell_id))
+    assert [key for key in harness.keys if histories[key].is_unreliable] == [spare_key]

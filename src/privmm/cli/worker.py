@@ -93,6 +93,7 @@ def list_workers(client: "Client", as_json: bool) -> None:
         "LINK": lambda info: f"{format_size(info.link_bytes_per_second)}/s",
         "PIECES": lambda info: info.accepted_piece_count if info.state == "active" else "-",
         "PEER PORT": lambda info: info.peer_port if info.state == "active" else "-",
+        "PEER ROLES": lambda info: info.peer_roles if info.state == "active" else "-",
         "LAST SEEN": lambda info: format_time(info.seen_at) if info.seen_at else "",
         "EVIDENCE": lambda info: info.evidence or "",
     }

@@ -13,7 +13,7 @@ the z_t are consecutive, so the inputs of any T dealers are uniform whatever f i
 import itertools
 import secrets
 from collections.abc import Callable, Iterator, Sequence
-from functools import lru_cache
+from functools import cache, lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -61,14 +61,39 @@ def compute_tile_macs(
     """Return `compute_mac` of the tile of each of `points`."""
     prime_count, exponent_count, size = coefficients.shape
     powers = build_powers(tuple(points), tuple(slicing.exponents), prime_count)
-    if not HAS_GHASH or exponent_count > BLOCK_DEPTH or size < _MAC_BLOCK_LENGTH:
-        tiles = (
-            tile
-            for first in range(0, len(points), _MAC_GROUP_SIZE)
-            for tile in multiply_and_pack(powers[:, first : first + _MAC_GROUP_SIZE], coefficients)
-        )
-        return [compute_mac(key, position, tile, prime_count) for key, tile in zip(keys, tiles, strict=True)]
-    # A digest replaces the whole blocks of each message, which changes only the GMAC's length term.
+    if HAS_GHASH and exponent_count <= BLOCK_DEPTH and size >= _MAC_BLOCK_LENGTH and is_mac_kernel_correct():
+        return _compute_digest_macs(position, powers, coefficients, keys)
+    return _compute_library_macs(position, powers, coefficients, keys)
+
+
+@cache
+def is_mac_kernel_correct() -> bool:
+    """Whether the project's own GHASH gives the library's MACs on this processor. It needs HAS_GHASH."""
+    generator = np.random.default_rng(0)
+    powers, coefficients = (
+        generator.integers(-2000, 2000, shape, np.int16)
+        for shape in ((2, 3, 5), (2, 5, _MAC_BLOCK_LENGTH + 1))
+    )
+    arguments = 1, powers, coefficients, [generator.bytes(32) for _ in range(3)]
+    return _compute_digest_macs(*arguments) == _compute_library_macs(*arguments)
+
+
+def _compute_library_macs(
+    position: int, powers: Residues, coefficients: Residues, keys: Sequence[bytes]
+) -> list[bytes]:
+    tiles = (
+        tile
+        for first in range(0, len(keys), _MAC_GROUP_SIZE)
+        for tile in multiply_and_pack(powers[:, first : first + _MAC_GROUP_SIZE], coefficients)
+    )
+    return [compute_mac(key, position, tile, len(powers)) for key, tile in zip(keys, tiles, strict=True)]
+
+
+def _compute_digest_macs(
+    position: int, powers: Residues, coefficients: Residues, keys: Sequence[bytes]
+) -> list[bytes]:
+    """A digest replaces the whole blocks of each message, which changes only the GMAC's length term."""
+    prime_count, _, size = coefficients.shape
     tail = coefficients[..., size - size % _MAC_BLOCK_LENGTH :]
     messages = np.empty((len(keys), DIGEST_SIZE + prime_count * get_packed_size(tail.shape[2])), np.uint8)
     multiply_and_pack(powers, tail, messages[:, DIGEST_SIZE:])

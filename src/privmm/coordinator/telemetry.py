@@ -33,11 +33,12 @@ class WorkerReport(msgspec.Struct):
     """Whether it connects from the leader's own machine."""
     busy_s: float = 0.0
     peer_port: PeerPortState = "none"
+    is_peer: bool = False
 
 
 def count_peers(workers: Sequence[WorkerReport]) -> int:
     """Return the distinct points of the workers that can deal and collect."""
-    return len({worker.point for worker in workers if worker.peer_roles == "active"})
+    return len({worker.point for worker in workers if worker.is_peer})
 
 
 def is_fleet_local(workers: Sequence[WorkerReport]) -> bool:

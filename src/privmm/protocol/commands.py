@@ -90,8 +90,19 @@ class CancelSegment(Message, frozen=True):
     worker_keys: list[str]
 
 
+class RolePauses(Message, frozen=True):
+    """The lost roles, by name: the count of pauses, and the seconds until the last one ends.
+
+    A shard uses no paused collector. It returns the message to the next scheduler, after a failover.
+    """
+
+    peers: dict[str, tuple[int, float]]
+    collectors: dict[str, tuple[int, float]]
+    age_s: float = 0.0
+
+
 WorkerCommand = Task | Cancel | Preload | Forget
-ShardCommand = OpenCell | CloseBlock | SendSegment | PlaceSegments | CancelSegment
+ShardCommand = OpenCell | CloseBlock | SendSegment | PlaceSegments | CancelSegment | RolePauses
 
 
 class Outbox(Protocol):

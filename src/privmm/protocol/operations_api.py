@@ -113,7 +113,7 @@ class WorkerInfo(Reply, frozen=True, kw_only=True):
     serial: str = ""
     """Of the certificate with which it last connected."""
     peer_roles: PeerRoleState = "none"
-    """`none` without a peer port. `stopped` for a time, after a fifth of the fleet has reported it."""
+    """`none` without a peer port. `stopped` while it may not collect, or neither deal nor collect."""
     peer_port: PeerPortState = "none"
     """`reachable` once a peer has connected to it. Until then, `unreachable` if one has failed to."""
     seen_at: float | None = None

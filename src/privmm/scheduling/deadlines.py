@@ -52,7 +52,7 @@ class Deadlines:
             if worker in lagging:
                 expected_s = assignment.expected_s + assignment.shard_s
                 late_at = min(late_at, assignment.assigned_at + tuning.LATE_FACTOR * expected_s)
-            overdue_at = math.inf if assignment.is_pushing else overdue_at
+            overdue_at += tuning.TRANSFER_TIMEOUT_S * assignment.is_pushing
             if now >= overdue_at:
                 self._mark_overdue(cell, worker)
                 continue
@@ -82,7 +82,8 @@ class Deadlines:
         """
         cell.set_timing(worker, Timing.OVERDUE)
         self._queues.free_express_room(cell, worker)
-        if self._fleet.may_blame_worker() and not cell.job.is_express and _get_median_latency(cell) > 0:
+        is_excused = cell.job.is_express or cell.assignments[worker].is_pushing
+        if self._fleet.may_blame_worker() and not is_excused and _get_median_latency(cell) > 0:
             self._queues.set_overdue(worker, True)
 
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from privmm.protocol.commands import Message
+from privmm.protocol.commands import Message, RolePauses
 from privmm.protocol.specs import JobSpec, SegmentSpec, WorkerStatus
 
 # Messages of the leader's main process.
@@ -170,7 +170,9 @@ class WorkerReported(Message, frozen=True):
 
 
 JobEvent = StartJob | PromoteJob | StopJob | SetsDeleted | RequiredDisks | ReleaseBlock
-PeerEvent = PiecesWithdrawn | CollectionFailed | CollectorsTimed | DealingTimedOut | PeerTrafficCounted
+PeerEvent = (
+    PiecesWithdrawn | CollectionFailed | RolePauses | CollectorsTimed | DealingTimedOut | PeerTrafficCounted
+)
 ProgressEvent = (
     ProjectionsKept | CellOpened | PiecesChecked | PieceRejected | CellClosed | TransferAborted | PeerEvent
 )

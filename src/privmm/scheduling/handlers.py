@@ -9,6 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from privmm.protocol import messages
+from privmm.protocol.commands import RolePauses
 from privmm.protocol.counters import Counters
 from privmm.scheduling import events, tuning
 from privmm.scheduling.deadlines import Deadlines
@@ -63,6 +64,7 @@ class EventHandlers:
             events.CollectionFailed: lambda event, now: roles.record_late_collectors(
                 event.collector_keys, now
             ),
+            RolePauses: roles.restore_pauses,
             events.CollectorsTimed: lambda event, _: roles.record_delays(event.delays_s),
             events.DealingTimedOut: lambda event, now: roles.pause_fleet(now),
             events.PeerTrafficCounted: self._count_peer_traffic,
@@ -212,7 +214,7 @@ class EventHandlers:
     def _add_shard(self, event: events.ShardJoined, now: float) -> None:
         self._remove_shard(event.shard)
         self._fleet.shards[event.shard] = FleetShard(event.shard, event.memory_bytes)
-        self.update_at = 0.0
+        self.update_at, self._roles.has_unsent_pauses = 0.0, True
 
     def _add_projections(self, event: events.ProjectionsKept, now: float) -> None:
         for segment in event.segments:
@@ -258,10 +260,7 @@ class EventHandlers:
                 assignment.is_pushing = is_pushing
                 assignment.assigned_at = assignment.assigned_at if is_pushing else now
         accepted_keys, duplicate_keys = event.accepted_keys, event.duplicate_keys
-        if cell.task.is_collected:
-            workers = filter(None, map(self._fleet.workers.get, (*accepted_keys, *duplicate_keys)))
-            cell.retained_points |= {worker.key: worker.point for worker in workers}
-        else:
+        if not cell.task.is_collected:
             counters = self._traffic[cell.job.spec.run.run_id]
             counters.accepted_piece_count += len(accepted_keys)
             counters.received_bytes += (len(accepted_keys) + len(duplicate_keys)) * cell.piece_bytes
@@ -269,23 +268,27 @@ class EventHandlers:
             self._count_piece(cell, self._finish_task(cell, worker, now) if worker else 0.0, now)
         is_complete = len(cell.latencies_s) >= cell.recovery_threshold
         for worker in filter(None, map(self._fleet.workers.get, duplicate_keys)):
-            # A shard tests a piece beyond the Rth. One at a point that it has is untested, and earns nothing.
+            # A piece beyond the Rth shows that its worker answers. One at a delivered point shows nothing.
             if is_complete and worker not in cell.delivered:
                 self._finish_task(cell, worker, now)
                 cell.delivered_points.remove(worker.point)  # It may have to replace a withdrawn piece.
             elif worker in cell.assignments:
                 self._queues.end_task(cell, worker)
+        for key in (*accepted_keys, *duplicate_keys) if cell.task.is_collected else ():
+            if worker := self._fleet.workers.get(key):
+                cell.author_points[key] = worker.point
+                self._queues.retain_piece(cell, worker)
         if is_complete:
             self._end_cell(cell)
 
     def _withdraw_pieces(self, event: events.PiecesWithdrawn, now: float) -> None:
-        """The authors that remain still have their pieces, so they get the task again."""
+        """The authors that still have their pieces get the task again."""
         if not (cell := self._window.cells.get(event.cell_id)):
             return
         for key in event.worker_keys[: len(cell.latencies_s)]:
             cell.latencies_s.pop()
             cell.missing_count += 1
-            cell.delivered_points.discard(cell.retained_points.get(key))
+            cell.delivered_points.discard(cell.author_points.get(key))
         workers = self._fleet.iterate_workers(cell.delivered)
         withdrawn = WorkerSet.from_workers(w for w in workers if w.point not in cell.delivered_points)
         cell.delivered -= withdrawn
@@ -310,7 +313,11 @@ class EventHandlers:
         if cell := self._window.cells.get(event.cell_id):
             if cell.task.is_collected:
                 self._traffic[cell.job.spec.run.run_id].accepted_piece_count += cell.recovery_threshold
+            for worker in filter(None, map(self._fleet.workers.get, cell.author_points)):
+                if worker.point in cell.delivered_points:  # No test has covered a spare part.
+                    self._credit_piece(worker)
             self._end_cell(cell)
+            self._queues.release_pieces(cell)
             self._window.close_cell(cell)
 
     def _abort_transfer(self, event: events.TransferAborted, now: float) -> None:
@@ -331,7 +338,7 @@ class EventHandlers:
         self._window.may_open |= (usable, shards) != (self._fleet.usable, self._fleet.live_shards)
 
     def _finish_task(self, cell: Cell, worker: FleetWorker, now: float) -> float:
-        """Record a verified piece, and return its latency."""
+        """Record a delivered piece, and return its latency. A collected one is not yet verified."""
         latency_s, sharing_points = tuning.MESSAGE_LATENCY_S, self._fleet.sharing_points
         needs_shares = False
         if worker in cell.assignments:
@@ -342,7 +349,6 @@ class EventHandlers:
             may_recover = worker in self._fleet.overdue and not cell.job.is_express
             if may_recover and now < self._deadlines.get_deadlines(cell, assignment)[1]:
                 self._queues.set_overdue(worker, False)
-        self._queues.add_credit(worker)
         worker.delivered_at = now
         self._fleet.late -= worker.as_set
         self._fleet.unresponsive -= worker.as_set
@@ -351,16 +357,21 @@ class EventHandlers:
         cell.assigned |= worker.same_point
         cell.delivered |= worker.same_point
         cell.delivered_points.add(worker.point)
-        if worker.history.is_unreliable:  # It gets shares ahead of need again.
-            self._shares.reset_worker_drops(worker)
-            self._prefetcher.reset_lookahead(is_forced=False)
-        worker.history.record_verified_piece()
+        if not cell.task.is_collected:
+            self._credit_piece(worker)
         downlink = self._shares.downlinks[worker]
         for share in (cell.a, cell.b) if needs_shares else ():
             # The piece has overtaken the worker's report of the share, unless it predates an eviction.
             if share in downlink.fetches and worker not in share.holders.dropped:
                 self._shares.finish_fetch(worker, share)
         return latency_s
+
+    def _credit_piece(self, worker: FleetWorker) -> None:
+        self._queues.add_credit(worker)
+        if worker.history.is_unreliable:  # It gets shares ahead of need again.
+            self._shares.reset_worker_drops(worker)
+            self._prefetcher.reset_lookahead(is_forced=False)
+        worker.history.record_verified_piece()
 
     def _count_piece(self, cell: Cell, latency_s: float, now: float) -> None:
         assert cell.block
@@ -379,6 +390,7 @@ class EventHandlers:
     def _close_block(self, block: Block, is_lost: bool = False) -> None:
         for cell in block.cells:
             self._end_cell(cell)
+            self._queues.release_pieces(cell)
         self._window.close_block(block, is_lost)
 
     def _reset_worker(self, worker: FleetWorker) -> None:

@@ -7,14 +7,22 @@ from privmm.scheduling import tuning
 
 @dataclass(eq=False)
 class RolePause:
-    """A time without a role. Each is twice as long as the last."""
+    """A time without a role."""
 
     count: int = 0
     ends_at: float = 0.0
 
     def start(self, now: float) -> None:
         if now >= self.ends_at:
-            self.ends_at, self.count = now + tuning.ROLE_PAUSE_S * 2**self.count, self.count + 1
+            count = self.get_recent_count(now)
+            self.ends_at, self.count = now + tuning.ROLE_PAUSE_S * 2**count, count + 1
+
+    def get_recent_count(self, now: float) -> int:
+        return self.count if now < self.ends_at + tuning.ROLE_PAUSE_MEMORY_S else 0
+
+    def restore(self, count: int, ends_at: float) -> None:
+        if not self.count or ends_at > self.ends_at:
+            self.count, self.ends_at = count, ends_at
 
 
 @dataclass(eq=False)

@@ -13,11 +13,12 @@ from typing import NamedTuple
 from privmm.planning.memory import get_collection_bytes, get_role_memory_bytes
 from privmm.planning.paths import count_dealt_shares, count_slices
 from privmm.planning.quorums import get_worker_name, has_honest_majority
+from privmm.protocol.commands import Outbox, RolePauses
 from privmm.protocol.operations_api import PeerPortState, PeerRoleState
 from privmm.protocol.specs import get_piece_size
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
-from privmm.scheduling.history import WorkerHistory
+from privmm.scheduling.history import RolePause, WorkerHistory
 from privmm.scheduling.state import Cell, Job, Share
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
@@ -33,8 +34,8 @@ class Dealing(NamedTuple):
 
 
 class PeerRoles:
-    def __init__(self, fleet: Fleet, seed: int) -> None:
-        self._fleet, self._generator = fleet, random.Random(seed)
+    def __init__(self, fleet: Fleet, outbox: Outbox, seed: int) -> None:
+        self._fleet, self._outbox, self._generator = fleet, outbox, random.Random(seed)
         self._reporters: dict[WorkerHistory, WorkerSet] = {}
         """The connected workers that have reported each name since its roles last stopped."""
         self._reserved_bytes = Counter[FleetWorker]()
@@ -43,10 +44,14 @@ class PeerRoles:
         self._ported = self._stopped = self._late_collectors = NO_WORKERS
         self._is_paused, self._pause_s, self._paused_until = False, 0.0, -math.inf
         self._max_delay_s = self.update_at = 0.0
+        self.has_unsent_pauses = False
+        """Whether a shard lacks one of the pauses."""
 
     def update_workers(self, now: float) -> None:
         """Derive the sets of workers from their statuses and penalties, if either has changed."""
         self._is_paused = now < self._paused_until
+        if self.has_unsent_pauses:
+            self._send_pauses(now)
         if now < self.update_at:
             return
         workers = [worker for worker in self._fleet.workers.values() if worker.status.has_peer_port]
@@ -58,13 +63,38 @@ class PeerRoles:
         pauses = (pause for w in workers for pause in (w.history.peer_pause, w.history.collector_pause))
         self.update_at = min((pause.ends_at for pause in pauses if pause.ends_at > now), default=math.inf)
 
+    def restore_pauses(self, pauses: RolePauses, now: float) -> None:
+        histories, sent_at = self._fleet.histories, now - pauses.age_s
+        for name, (count, remaining_s) in pauses.peers.items():
+            histories[name].peer_pause.restore(count, sent_at + remaining_s)
+        for name, (count, remaining_s) in pauses.collectors.items():
+            histories[name].collector_pause.restore(count, sent_at + remaining_s)
+        self.has_unsent_pauses = True
+
+    def _send_pauses(self, now: float) -> None:
+        def describe_pauses(pauses: Iterable[tuple[str, RolePause]]) -> dict[str, tuple[int, float]]:
+            return {name: (p.count, p.ends_at - now) for name, p in pauses if p.get_recent_count(now)}
+
+        self.has_unsent_pauses, self.update_at, items = False, now, self._fleet.histories.items()
+        message = RolePauses(
+            describe_pauses((name, history.peer_pause) for name, history in items),
+            describe_pauses((name, history.collector_pause) for name, history in items),
+        )
+        for shard in self._fleet.shards if message.peers or message.collectors else ():
+            self._outbox.send_to_shard(shard, message)
+
     def remove_worker(self, worker: FleetWorker) -> None:
         self._reporters = {
             history: reporters - worker.as_set for history, reporters in self._reporters.items()
         }
 
     def get_state(self, worker: FleetWorker) -> PeerRoleState:
-        return "stopped" if worker in self._stopped else "active" if worker in self._ported else "none"
+        is_stopped = worker in self._stopped or worker in self._late_collectors
+        return "stopped" if is_stopped else "active" if worker in self._ported else "none"
+
+    def is_peer(self, worker: FleetWorker) -> bool:
+        """Whether new plans count on the roles of `worker`. They outlast the pause of a late collector."""
+        return worker in self._ported and worker not in self._stopped
 
     def get_port_state(self, worker: FleetWorker) -> PeerPortState:
         """Only the status shows it, so it may rest on single workers' claims."""
@@ -81,13 +111,13 @@ class PeerRoles:
             if has_honest_majority(len(reporters), self._fleet.max_malicious_count):
                 del self._reporters[history]
                 history.peer_pause.start(now)
-                self.update_at = now
+                self.has_unsent_pauses = True
 
     def record_late_collectors(self, keys: Iterable[str], now: float) -> None:
         for key in keys:
             if history := self._fleet.histories.get(get_worker_name(key)):
                 history.collector_pause.start(now)
-                self.update_at = now
+                self.has_unsent_pauses = True
 
     def record_delays(self, delays_s: dict[str, float]) -> None:
         """Queue each collector behind the others, by its delay. The last fifth of the fleet collects last.

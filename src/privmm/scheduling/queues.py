@@ -26,7 +26,10 @@ class _Queue:
     service_s: float = 0.0
     held_cells: set[Cell] = field(default_factory=set)
     """Those whose pieces the worker claims to have finished. They have left `cells`."""
+    retained_cells: set[Cell] = field(default_factory=set)
+    """Those whose pieces it has pushed to collectors, and keeps until a Cancel in case one of them fails."""
     held_bytes: int = 0
+    """Of the pieces of `held_cells` and `retained_cells`."""
     credit_count: int = 0
     """Its verified pieces since it was last overdue. A claim is unverified, so it may have no more claims."""
 
@@ -35,9 +38,15 @@ class _Queue:
         self.early_cells.discard(cell)
         self.service_s -= assignment.service_s
 
+    def remove_retained_cell(self, cell: Cell) -> None:
+        self.held_bytes -= cell.piece_bytes if cell in self.retained_cells else 0
+        self.retained_cells.discard(cell)
+
+    def has_memory(self, worker: FleetWorker) -> bool:
+        return self.held_bytes < tuning.HELD_PIECE_MEMORY_FRACTION * worker.status.memory_bytes
+
     def may_hold_piece(self, worker: FleetWorker) -> bool:
-        has_memory = self.held_bytes < tuning.HELD_PIECE_MEMORY_FRACTION * worker.status.memory_bytes
-        return has_memory and len(self.held_cells) < self.credit_count
+        return self.has_memory(worker) and len(self.held_cells) < self.credit_count
 
 
 class TaskQueues:
@@ -74,8 +83,8 @@ class TaskQueues:
         """Record a task, and order the shares that the worker lacks. The caller sends the command."""
         shares, link_rate = self._shares, self._fleet.pace.link_bytes_per_second
         assignment = cell.assignments[worker] = self._estimate_task(cell, worker, timing, now)
+        (queue := self._queues[worker]).remove_retained_cell(cell)
         if not cell.job.is_express:
-            queue = self._queues[worker]
             queue.max_length = _choose_queue_length(cell, worker, assignment)
             queue.cells.add(cell)
             if cell.state is CellState.EARLY:
@@ -84,7 +93,7 @@ class TaskQueues:
             assignment.expected_s = max(assignment.expected_s, queue.service_s)
             self._update_sets(worker)
         elif cell.job.spec.limit != "trusted":
-            self._queues[worker].express_times_s[cell] = assignment.service_s
+            queue.express_times_s[cell] = assignment.service_s
             assignment.expected_s = max(assignment.expected_s, self._update_express_room(worker))
         if worker not in cell.a.holders.held or worker not in cell.b.holders.held:
             assignment.needs_shares = True
@@ -101,9 +110,11 @@ class TaskQueues:
             cell.progressed_at = now
 
     def repeat_tasks(self, cell: Cell, workers: WorkerSet, now: float) -> None:
-        for worker in self._fleet.iterate_workers(workers):
+        """Those of `workers` that have retained their pieces need no room in their queues."""
+        authors = [w for w in self._fleet.iterate_workers(workers) if cell in self._queues[w].retained_cells]
+        for worker in authors:
             self.add_task(cell, worker, Timing.TIMELY, now)
-        self._outbox.send_to_workers(self._fleet.list_keys(workers), cell.task)
+        self._outbox.send_to_workers([worker.key for worker in authors], cell.task)
 
     def hold_piece(self, cell: Cell, worker: FleetWorker) -> None:
         """Give the worker's place in its queue to another task, while the piece waits for a shard."""
@@ -114,6 +125,25 @@ class TaskQueues:
             queue.remove_cell(cell, cell.assignments[worker])
             queue.held_cells.add(cell)
             queue.held_bytes += cell.piece_bytes
+            self._update_sets(worker)
+
+    def retain_piece(self, cell: Cell, worker: FleetWorker) -> None:
+        """A worker without the memory drops its pushed piece, and computes it again if a collector fails."""
+        if cell in (queue := self._queues[worker]).retained_cells:
+            return
+        if queue.has_memory(worker):
+            queue.retained_cells.add(cell)
+            queue.held_bytes += cell.piece_bytes
+            self._update_sets(worker)
+        else:
+            self._outbox.send_to_workers([worker.key], Cancel(cell.task.cell_id), is_urgent=False)
+
+    def release_pieces(self, cell: Cell) -> None:
+        workers = filter(None, map(self._fleet.workers.get, cell.author_points))
+        if authors := [worker for worker in workers if cell in self._queues[worker].retained_cells]:
+            self._outbox.send_to_workers([w.key for w in authors], Cancel(cell.task.cell_id), is_urgent=False)
+        for worker in authors:
+            self._queues[worker].remove_retained_cell(cell)
             self._update_sets(worker)
 
     def add_credit(self, worker: FleetWorker) -> None:
@@ -209,7 +239,9 @@ class TaskQueues:
             assert queue.early_cells == {c for c in queue.cells if c.state is not CellState.RECEIVING}, (
                 worker.key
             )
-            assert queue.held_bytes == sum(cell.piece_bytes for cell in queue.held_cells), worker.key
+            assert all(cell.state is not CellState.CLOSED for cell in queue.retained_cells), worker.key
+            sizes = (cell.piece_bytes for cell in (*queue.held_cells, *queue.retained_cells))
+            assert queue.held_bytes == sum(sizes), worker.key
         assert self.idle == WorkerSet.from_workers(w for w, queue in self._queues.items() if not queue.cells)
         registered = WorkerSet.from_workers(self._queues)
         assert not (self.with_room | self.may_run_ahead | self.without_express_room) - registered

@@ -36,7 +36,7 @@ class Scheduler:
         self.traffic = defaultdict[str, Counters](Counters)
         """By run ID. The caller removes what it has reported."""
         self.fleet = Fleet()
-        self.peer_roles = PeerRoles(self.fleet, seed)
+        self.peer_roles = PeerRoles(self.fleet, outbox, seed)
         self._shares = ShareTracker(self.fleet, self.peer_roles, outbox, self.traffic)
         self.window = Window(self.fleet, self._shares, self.peer_roles, outbox, first_id)
         self._queues = TaskQueues(self.fleet, self._shares, outbox)

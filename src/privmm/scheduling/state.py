@@ -164,7 +164,7 @@ class Assignment:
     is_held: bool = False
     """Whether the worker claims to have finished the piece."""
     is_pushing: bool = False
-    """Whether its piece waits for collectors. The shard times that, since either worker may be at fault."""
+    """Whether its piece waits for collectors. Either worker may be at fault, so a delay blames neither."""
 
 
 class CellState(enum.Enum):
@@ -214,8 +214,8 @@ class Cell:
     delivered: WorkerSet = NO_WORKERS
     """The workers at `delivered_points`."""
     delivered_points: set[object] = field(default_factory=set)
-    retained_points: dict[str, object] = field(default_factory=dict)
-    """By key: the points of the workers that keep their collected pieces until a Cancel."""
+    author_points: dict[str, object] = field(default_factory=dict)
+    """By key: the points of the workers that have delivered a piece of this collected cell."""
     interrupted: set[WorkerHistory] = field(default_factory=set)
     """The workers that have given up a task of it. They may try again, but it does not wait for them."""
     assignments: dict[FleetWorker, Assignment] = field(default_factory=dict)

@@ -92,8 +92,8 @@ MAX_CHECK_INTERVAL_S = 0.5
 # Running ahead of the window.
 
 HELD_PIECE_MEMORY_FRACTION = 0.1
-"""Of a worker's memory: its finished pieces that no shard has taken yet. In the main job that is a lead of
-about 100 cells, which evens out speeds that change by the minute."""
+"""Of a worker's memory: the finished pieces that it keeps outside its queue. In the main job that is a lead
+of about 100 cells, which evens out speeds that change by the minute."""
 MAX_EARLY_CELL_COUNT = 256
 """Bounds the cost of `advance` where pieces are small."""
 
@@ -105,7 +105,8 @@ STALL_FACTOR = 2 * OVERDUE_FACTOR
 """The wait is also this multiple of the slowest piece: a task becomes overdue, and so does its
 replacement."""
 TRANSFER_TIMEOUT_S = 30.0
-"""The most that the shares of other cells add to the wait. A worker that takes none keeps them in transit."""
+"""The most that the shares of other cells add to the wait. A worker that takes none keeps them in transit.
+A task whose piece waits for collectors is overdue this much later."""
 MAX_REFUSED_FRACTION = 0.05
 """Of the fleet. If holder limits shut out more, new sharings are considered."""
 
@@ -146,7 +147,8 @@ shares just before their tasks reach it."""
 
 # Dealers and collectors.
 
-ROLE_PAUSE_S = 60.0
+ROLE_PAUSE_S, ROLE_PAUSE_MEMORY_S = 60.0, 3600.0
+"""A pause is twice as long as the last, unless that ended over ROLE_PAUSE_MEMORY_S ago."""
 MIN_FLEET_PAUSE_S, MAX_FLEET_PAUSE_S = 30.0, 480.0
 """Nobody deals or collects for this long after a dealing has timed out for most recipients. The pause doubles
 if the last one ended under MAX_FLEET_PAUSE_S ago."""

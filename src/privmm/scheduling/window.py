@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from msgspec.structs import replace
 
 from privmm.planning.memory import count_window_cells, get_piece_buffer_bytes, get_product_buffer_bytes
-from privmm.protocol.commands import Cancel, CloseBlock, OpenCell, Outbox, Preload, Task
+from privmm.protocol.commands import CloseBlock, OpenCell, Outbox, Preload, Task
 from privmm.protocol.specs import JobSpec
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet, FleetShard
@@ -171,10 +171,6 @@ class Window:
         cell.state = CellState.CLOSED
         del self.cells[cell.task.cell_id]
         self._roles.release_collectors(cell)
-        if cell.retained_points:
-            self._outbox.send_to_workers(
-                list(cell.retained_points), Cancel(cell.task.cell_id), is_urgent=False
-            )
         cell.block.cells.remove(cell)
         cell.block.shard.reserved_bytes -= cell.size_bytes
         cell.block.shard.cell_count -= 1

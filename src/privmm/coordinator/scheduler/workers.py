@@ -88,6 +88,7 @@ class WorkerLinks:
                 is_local_connection(session.transport),
                 worker.status.busy_s,
                 self._scheduler.peer_roles.get_port_state(worker),
+                self._scheduler.peer_roles.is_peer(worker),
             )
             for worker in fleet.workers.values()
             for session in [self.table.active[worker.key]]

@@ -35,6 +35,7 @@ class Phase(enum.Enum):
     """The cell lacks pieces, or waits for its turn on the shard's link."""
     RECEIVING = enum.auto()
     CHECKING = enum.auto()
+    """The shard computes, and waits for no worker."""
     AUDITING = enum.auto()
     """A result was wrong, and the shard tests the parts that it came from."""
     DONE = enum.auto()
@@ -63,10 +64,21 @@ class CollectorRecord:
     ticket_key: bytes = field(default_factory=lambda: draw_keys(1), repr=False)
     is_open: bool = False
     part_hashes: dict[str, bytes] = field(default_factory=dict)
-    reported_at: list[float] = field(default_factory=list)
+    reported_at: dict[str, float] = field(default_factory=dict)
     """When each of `part_hashes` arrived."""
     reply: Reply = field(default_factory=Reply)
     results: list[Any] = field(default_factory=list)
+
+
+@dataclass(eq=False)
+class Audit:
+    prime_index: int
+    result: list[Any]
+    """The payloads that failed their check."""
+    queue: deque[AuthorRecord] = field(default_factory=deque)
+    """The authors whose parts are requested."""
+    passed_parts: dict[AuthorRecord, Any] = field(default_factory=dict)
+    has_found_liar: bool = False
 
 
 class CollectedCell:
@@ -101,18 +113,23 @@ class CollectedCell:
         """By key: how much longer than for the others the cell has waited for each collector."""
         self.used_authors: dict[int, AuthorRecord] = {}
         """By point: those of the current results."""
-        self._audit_queue, self._audited_index = deque[AuthorRecord](), 0
-        self._passed_count, self._has_found_liar = 0, False
+        self.used_pieces: dict[int, Any] = {}
+        """By point: the direct pieces that complete them."""
+        self._audit: Audit | None = None
         self.received_bytes = self.peer_bytes = 0
 
     @property
     def is_backlogged(self) -> bool:
         """Whether so many pieces wait for collectors that the cell's delay says nothing of the fleet."""
-        return 2 * len(self._pending) >= self.code.recovery_threshold
+        count = len(self._pending)
+        return 2 * count >= self.code.recovery_threshold and count > self._timing.malicious_count
 
     @property
     def is_ready(self) -> bool:
         return self.phase is Phase.GATHERING and self.pieces.is_full and self.pieces.verifier is not None
+
+    def list_pad_keys(self) -> dict[int, bytes]:
+        return {point: author.pad_key for point, author in self.used_authors.items()}
 
     def validate_state(self) -> None:
         is_open = all(collector.is_open for collector in self.collectors)
@@ -154,7 +171,7 @@ class CollectedCell:
         for collector in self.collectors:
             del self._table.cells_by_collection[collector.collection_id]
             collector.session.send_message(messages.CloseCollection(collector.collection_id))
-        self.collectors = []
+        self.collectors, self._audit = [], None
 
     def confirm_collection(self, collector: CollectorRecord, has_memory: bool) -> None:
         if collector.is_open:
@@ -181,18 +198,29 @@ class CollectedCell:
     def check_deadlines(self, now: float) -> None:
         if self.phase in (Phase.CHECKING, Phase.DONE):
             return
+        # No other collector's failure ends an audit, or it could save an accomplice from exclusion.
+        collectors = [self.collectors[self._audit.prime_index]] if self._audit else self.collectors
+        if not all(self._table.has_role(collector.session) for collector in collectors):
+            self.open_collections()
+            return
         timeout_s = self.get_push_timeout_s(now) if self._pending else 0.0
-        late = [author for author in self._pending.values() if now > author.forwarded_at + timeout_s]
+        late = [author for author in self._pending.values() if self._is_push_late(author, timeout_s, now)]
         for author in late:
             self._record_pushes(author)
-        failed = [c for c in self.collectors if not c.session.is_active or now > self.get_deadline(c, now)]
+        failed = [c for c in collectors if not c.session.is_active or now > self.get_deadline(c, now)]
         if not self.pieces.is_full:
-            failed += filter(self._table.is_collector_unreachable, self.collectors)
+            failed += filter(self._table.is_collector_unreachable, collectors)
         if failed:
             self._replace_collectors(failed)
             return
         for author in late:
             self._grant_piece(author)
+
+    def _is_push_late(self, author: AuthorRecord, timeout_s: float, now: float) -> bool:
+        """A collector's report may wait behind its result for another cell, which has its own deadline."""
+        due_at = author.forwarded_at + timeout_s
+        names = (c.session.identity.name for c in self.collectors if author.name not in c.part_hashes)
+        return now > due_at and not any(self._timing.is_replying(name, due_at) for name in names)
 
     def _replace_collectors(self, collectors: list[CollectorRecord]) -> None:
         keys = list(dict.fromkeys(collector.session.key for collector in collectors))
@@ -237,11 +265,7 @@ class CollectedCell:
         names = [name for name in part_hashes if name in self._pending and name not in collector.part_hashes]
         now = self._table.get_time()
         for name in names:
-            # Only the first report is a sample, so that one slow collector lengthens no timeout.
-            if not any(name in other.part_hashes for other in self.collectors):
-                self._timing.push_latencies_s[name] = max(0.0, now - self._pending[name].forwarded_at)
-            collector.part_hashes[name] = part_hashes[name]
-            collector.reported_at.append(now)
+            collector.part_hashes[name], collector.reported_at[name] = part_hashes[name], now
             self._match_hashes(self._pending[name])
         return len(names)
 
@@ -251,10 +275,11 @@ class CollectedCell:
             self._table.record_push(collector, author, False)
             self._grant_piece(author)
 
-    def remove_author(self, name: str) -> None:
-        """A session has closed. Parts that the collectors hold stay in use, unless it is excluded."""
-        if author := self._pending.pop(name, None):
-            author.is_direct = True
+    def remove_author(self, worker_key: str, name: str) -> None:
+        """One session of `name` has closed. Parts that collectors hold stay in use, unless it is excluded."""
+        if author := self._pending.get(name):
+            if author.session.key == worker_key:
+                self._end_push(author)
         elif name in self._authors and self.phase is not Phase.DONE and self._actions.is_excluded(name):
             self._withdraw_authors([self._authors[name]])
 
@@ -275,8 +300,15 @@ class CollectedCell:
         )
 
     def _match_hashes(self, author: AuthorRecord) -> None:
-        held_hashes = [collector.part_hashes.get(author.name) for collector in self.collectors]
-        if author.forwarded_at == math.inf or not author.part_hashes or None in held_hashes:
+        if author.forwarded_at == math.inf or not author.part_hashes:
+            return
+        name = author.name
+        held_hashes = [collector.part_hashes.get(name) for collector in self.collectors]
+        # Only the author's own hash proves an arrival. The first counts, so a slow collector adds nothing.
+        items = zip(self.collectors, held_hashes, author.part_hashes, strict=True)
+        if times := [collector.reported_at[name] for collector, held, pushed in items if held == pushed]:
+            self._timing.push_latencies_s[name] = max(0.0, min(times) - author.forwarded_at)
+        if None in held_hashes:
             return
         self.peer_bytes += self.pieces.piece_size_bytes
         self._record_pushes(author)
@@ -293,10 +325,13 @@ class CollectedCell:
     def _accept_parts(self, author: AuthorRecord) -> None:
         self.pieces.accept_piece(ReceivedPiece(author.session.key, author.session.identity, None))
 
-    def _grant_piece(self, author: AuthorRecord) -> None:
+    def _end_push(self, author: AuthorRecord) -> None:
         del self._pending[author.name]
         author.is_direct = True
         self._table.receiver.report_push(self.command.cell_id, author.session.key, False)
+
+    def _grant_piece(self, author: AuthorRecord) -> None:
+        self._end_push(author)
         if not self.pieces.is_full:
             self._table.receiver.grant_piece(author.session.key, author.offer)
 
@@ -319,7 +354,7 @@ class CollectedCell:
 
     def request_results(self) -> None:
         """The cell `is_ready`, and has its turn. It may turn out to lack pieces, or to need no results."""
-        self.used_authors = self._list_accepted_authors()
+        self.used_authors, self.used_pieces = self._list_accepted_authors(), self.pieces.list_direct_pieces()
         if excluded := [item for item in self.used_authors.values() if self._actions.is_excluded(item.name)]:
             self._withdraw_authors(excluded)
             return
@@ -327,16 +362,14 @@ class CollectedCell:
             self.finish_check(None)
             return
         self._record_outcomes([])
-        ready_at = [collector.reported_at[len(self.used_authors) - 1] for collector in self.collectors]
+        names = [author.name for author in self.used_authors.values()]
+        # Malicious authors may push late to one collector, so as many of its last reports do not count.
+        index = max(0, len(names) - 1 - self._timing.malicious_count)
+        ready_at = [sorted(item.reported_at[name] for name in names)[index] for item in self.collectors]
         for collector, time_s in zip(self.collectors, ready_at, strict=True):
             self.delays_s[collector.session.key] += time_s - min(ready_at)
         self._start_request(Phase.RECEIVING)
-        names = [author.name for author in self.used_authors.values()]
-        points = [
-            *self.used_authors,
-            *(point for point in self.pieces.accepted if point not in self.used_authors),
-        ]
-        exponents = self.code.get_product_exponents()
+        points, exponents = [*self.used_authors, *self.used_pieces], self.code.get_product_exponents()
         ranges = split_residues(self.residue_count, messages.get_result_range_length(self.block_count))
         sizes = [self.block_count * get_packed_size(count) for _, count in ranges]
         for collector in self.collectors:
@@ -354,10 +387,10 @@ class CollectedCell:
         self.received_bytes += reply.expected_sizes[0]
         reply.received_bytes += reply.expected_sizes.popleft()
         if not reply.expected_sizes:
-            reply.ended_at, usual_s = now, self._timing.get_usual_s(reply.size_bytes, reply.started_at, now)
-            self.delays_s[collector.session.key] += max(0.0, now - reply.started_at - usual_s)
-        if self.phase is Phase.AUDITING:
-            self._audit_part(collector, payload)
+            session = collector.session
+            self.delays_s[session.key] += self._timing.finish_reply(session.identity.name, reply, now)
+        if self._audit:
+            self._audit_part(self._audit, payload)
             return
         collector.results.append(payload)
         if not any(collector.reply.expected_sizes for collector in self.collectors):
@@ -372,11 +405,19 @@ class CollectedCell:
         elif any(author.is_direct for author in self.used_authors.values()):  # One is excluded already.
             self._start_request(Phase.GATHERING)
         else:
-            self._audited_index, point = wrong_result
-            self._fetch_parts([self.used_authors[point]] if point else list(self.used_authors.values()))
+            prime_index, point = wrong_result
+            authors = [self.used_authors[point]] if point else list(self.used_authors.values())
+            self._fetch_parts(Audit(prime_index, self.collectors[prime_index].results), authors)
+
+    def finish_audit(self, is_forged: bool) -> None:
+        assert self._audit
+        if is_forged:
+            self._reject_collector(self._audit, "as a collector is not the interpolation of its parts")
+        else:
+            self.open_collections()
 
     def _start_request(self, phase: Phase) -> None:
-        self.phase, self._request_id = phase, self._request_id + 1
+        self.phase, self._request_id, self._audit = phase, self._request_id + 1, None
         self._end_replies()
 
     def _end_replies(self) -> None:
@@ -384,37 +425,46 @@ class CollectedCell:
             collector.reply.ended_at = min(collector.reply.ended_at, self._table.get_time())
             collector.reply, collector.results = Reply(), []
 
-    def _send_request(self, collector: CollectorRecord, request: Message, payload_sizes: list[int]) -> None:
-        collector.reply = Reply(self._table.get_time(), deque(payload_sizes))
+    def _send_request(
+        self, collector: CollectorRecord, request: Message, payload_sizes: list[int], weight: float = 1.0
+    ) -> None:
+        collector.reply = Reply(self._table.get_time(), deque(payload_sizes), weight)
         self._timing.add_reply(collector.session.identity.name, collector.reply)
         collector.session.send_message(request)
 
-    def _fetch_parts(self, authors: list[AuthorRecord]) -> None:
+    def _fetch_parts(self, audit: Audit, authors: list[AuthorRecord]) -> None:
         self._start_request(Phase.AUDITING)
-        self._audit_queue, self._passed_count, self._has_found_liar = deque(authors), 0, False
-        collector, names = self.collectors[self._audited_index], [author.name for author in authors]
+        self._audit, audit.queue = audit, deque(authors)
+        collector, names = self.collectors[audit.prime_index], [author.name for author in authors]
         request = messages.FetchParts(collector.collection_id, self._request_id, names)
-        self._send_request(collector, request, [self.part_bytes] * len(names))
+        weight = max(1.0, audit.result[0].nbytes / self.part_bytes)
+        self._send_request(collector, request, [self.part_bytes] * len(names), weight)
 
-    def _audit_part(self, collector: CollectorRecord, payload: Any) -> None:
-        """A part with its author's own hash is evidence against that author alone."""
-        author, run = self._audit_queue.popleft(), self.command.run
-        is_valid = self._actions.check_part(self, author, self._audited_index, payload)
+    def _audit_part(self, audit: Audit, payload: Any) -> None:
+        """Author and collector have reported one hash. A part with it is evidence against the author."""
+        author = audit.queue.popleft()
+        is_valid = self._actions.check_part(self, author, audit.prime_index, payload)
         if is_valid is None:
-            self._replace_collectors([collector])
+            self._reject_collector(audit, "as a collector lacks the hash that it had reported")
             return
-        self._passed_count += is_valid
-        if not is_valid:
-            self._has_found_liar = True
+        if is_valid:
+            audit.passed_parts[author] = payload
+        else:
+            audit.has_found_liar = True
             self._withdraw_authors([author])
-            self._actions.reject_piece(run, author.name, 0, "is out of range, or fails Freivalds' test")
-        if self._audit_queue:
+            fault = "is out of range, or fails Freivalds' test"
+            self._actions.reject_piece(self.command.run, author.name, 0, fault)
+        if audit.queue:
             return
-        if self._has_found_liar:
+        if audit.has_found_liar:
             self._start_request(Phase.GATHERING)
-        elif self._passed_count < len(self.used_authors):
-            self._fetch_parts(list(self.used_authors.values()))
-        else:  # The test is linear, so the true interpolation of these parts passes it too.
-            fault = "as a collector is not the interpolation of its parts"
-            self._actions.reject_piece(run, collector.session.identity.name, 0, fault)
-            self._replace_collectors([collector])
+        elif len(audit.passed_parts) < len(self.used_authors):
+            self._fetch_parts(audit, list(self.used_authors.values()))
+        else:
+            self.phase = Phase.CHECKING
+            self._actions.start_interpolation(self, audit)
+
+    def _reject_collector(self, audit: Audit, fault: str) -> None:
+        collector = self.collectors[audit.prime_index]
+        self._actions.reject_piece(self.command.run, collector.session.identity.name, 0, fault)
+        self._replace_collectors([collector])

@@ -1,23 +1,26 @@
 """What a shard's collected cells share: its link, its clock and its record of failed pushes. No I/O."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any, Protocol
 
 import msgspec
+from msgspec.structs import replace
 
 from privmm.coding.decoding import WrongResult
 from privmm.coding.geometry import SharingGeometry
 from privmm.coordinator.shard.cell import CellPieces
-from privmm.coordinator.shard.collection import AuthorRecord, CollectedCell, CollectorRecord, Phase
+from privmm.coordinator.shard.collection import Audit, AuthorRecord, CollectedCell, CollectorRecord, Phase
 from privmm.coordinator.shard.collector_timing import CollectorTiming
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.privacy_gate import CertifiedSession, PrivacyGate
 from privmm.planning.quorums import count_malicious_workers, count_names, has_honest_majority
 from privmm.protocol import collecting_messages as messages
-from privmm.protocol.commands import Message, OpenCell
+from privmm.protocol.commands import Message, OpenCell, RolePauses
 from privmm.protocol.specs import Run
 from privmm.scheduling import events
+from privmm.scheduling.tuning import ROLE_PAUSE_S
 
 if TYPE_CHECKING:
     from privmm.coordinator.shard.piece_receiver_state import PieceReceiverState
@@ -59,6 +62,9 @@ class PieceReceiverActions(Protocol):
     def start_check(self, cell: CollectedCell) -> None:
         """Remove the pads from the collectors' results, and test them. `finish_check` follows."""
 
+    def start_interpolation(self, cell: CollectedCell, audit: Audit) -> None:
+        """Compare the audited result with the shard's own interpolation. `finish_audit` follows."""
+
     def check_part(
         self, cell: CollectedCell, author: AuthorRecord, prime_index: int, payload: Any
     ) -> bool | None:
@@ -82,6 +88,9 @@ class CollectionTable:
         """By collector key: the keys of the authors whose last push to it has failed."""
         self.timing = CollectorTiming()
         self._has_timer, self._check_at, self._paused_s = False, 0.0, 0.0
+        self._pauses, self._pauses_received_at = RolePauses({}, {}), 0.0
+        self._faulty_until = -math.inf
+        """Nobody collects until then, because this shard has refused a right result."""
 
     def open_cell(
         self,
@@ -105,11 +114,20 @@ class CollectionTable:
             self.actions.send_event(events.CollectorsTimed(dict(cell.delays_s)))
             self._request_results()
 
+    def set_pauses(self, pauses: RolePauses) -> None:
+        self._pauses, self._pauses_received_at = pauses, self.actions.get_time()
+        self._check_cells()
+
+    def return_pauses(self) -> None:
+        """A new scheduler has connected."""
+        age_s = self.actions.get_time() - self._pauses_received_at
+        self.actions.send_event(replace(self._pauses, age_s=age_s))
+
     def remove_worker(self, worker_key: str, name: str) -> None:
         self.forget_pushes(worker_key)
         self.timing.push_latencies_s.pop(name, None)
         for cell in self.cells.values():
-            cell.remove_author(name)
+            cell.remove_author(worker_key, name)
         if self.cells:  # It may be a collector, and an audit may be the caller.
             self.actions.call_later(0, self._check_cells)
 
@@ -153,6 +171,14 @@ class CollectionTable:
             cell.finish_check(wrong_result)
             self._request_results()
 
+    def finish_audit(self, cell: CollectedCell, is_forged: bool) -> None:
+        """Unless the result `is_forged`, the shard's own check is faulty. The direct path needs no pads."""
+        if not is_forged:
+            self._faulty_until = self.actions.get_time() + ROLE_PAUSE_S
+        if self.cells.get(cell.command.cell_id) is cell:
+            cell.finish_audit(is_forged)
+        self._check_cells()
+
     def validate_state(self) -> None:
         """Raise AssertionError if two records disagree. Only tests call it."""
         assert self._has_timer or not self.cells, "open cells have no deadlines"
@@ -170,14 +196,22 @@ class CollectionTable:
         """This clock stops while a check is overdue: a paused or busy shard reads no answer."""
         return min(self.actions.get_time() - self._paused_s, self._check_at)
 
-    def count_malicious_workers(self) -> int:
-        return count_malicious_workers(count_names(self._sessions))
+    def has_role(self, session: CollectingSession) -> bool:
+        """Whether the worker of `session` may collect for this shard now."""
+        name, now = session.identity.name, self.actions.get_time()
+        pauses = self._pauses.peers.get(name), self._pauses.collectors.get(name)
+        ends_at = (self._pauses_received_at + remaining_s for _, remaining_s in filter(None, pauses))
+        return now >= max((self._faulty_until, *ends_at))
 
     def find_collector(self, worker_key: str) -> tuple[CollectingSession, int] | None:
-        """Return the session and the peer index of an active worker that has a peer port."""
+        """Return the session and the peer index of an active worker that has a peer port and the role."""
         session = self._sessions.get(worker_key)
         entry = self.directory.get_entry(session) if session else None
-        return (session, entry.peer_index) if session and entry and entry.address else None
+        return (
+            (session, entry.peer_index)
+            if session and entry and entry.address and self.has_role(session)
+            else None
+        )
 
     def record_push(self, collector: CollectorRecord, author: AuthorRecord, has_arrived: bool) -> None:
         keys = self._failed_pushes[collector.session.key]
@@ -190,7 +224,7 @@ class CollectionTable:
         """Whether the pushes of more connected authors have failed than the malicious ones could feign."""
         keys = self._failed_pushes[collector.session.key]
         keys -= {key for key in keys if key not in self._sessions}
-        return bool(keys) and has_honest_majority(count_names(keys), self.count_malicious_workers())
+        return has_honest_majority(count_names(keys), self.timing.malicious_count)
 
     def _request_results(self) -> None:
         cells = self.cells.values()
@@ -206,6 +240,7 @@ class CollectionTable:
                 cell.request_results()
 
     def _schedule_check(self) -> None:
+        self.timing.malicious_count = count_malicious_workers(count_names(self._sessions))
         self._paused_s = self.actions.get_time() - self.get_time()
         self._has_timer, self._check_at = True, self.get_time() + _CHECK_INTERVAL_S
         self.actions.call_later(_CHECK_INTERVAL_S, self._run_timer)

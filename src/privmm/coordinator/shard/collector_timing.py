@@ -9,9 +9,13 @@ import statistics
 from collections import deque
 from dataclasses import dataclass, field
 
-_MIN_REPLY_TIMEOUT_S, _MIN_PUSH_TIMEOUT_S, _TIMEOUT_FACTOR = 3.0, 0.5, 4
+from privmm.planning.quorums import has_honest_majority
+
+_MIN_TIMEOUT_S, _TIMEOUT_FACTOR = 0.5, 4
+_MAX_SLACK_S, _SLACK_RECOVERY_FACTOR = 2.5, 24
+"""A collector may pass its timeouts by this much in all. Used slack returns in this multiple of its time."""
 _SAMPLE_COUNT = 15
-"""The scheduler draws collectors at random, so a malicious tenth is rarely the majority of this many."""
+"""Collectors are drawn at random from an honest majority, which a sample this large rarely lacks."""
 _MAX_REPLY_COUNT = 512
 _MAX_S_PER_BYTE = 1e-5
 """Bounds what such a majority can cause. The bound is lower with fewer samples, where one is more likely."""
@@ -28,33 +32,60 @@ class Reply:
 
     started_at: float = 0.0
     expected_sizes: deque[int] = field(default_factory=deque)
+    weight: float = 1.0
+    """Of each byte. A collector's replies take turns by payload, so small payloads are slower."""
     received_bytes: int = 0
     ended_at: float = math.inf
     """When it was complete or abandoned."""
+    slack_s: float = _MAX_SLACK_S
+    """What its collector had left at the request."""
 
     def __post_init__(self) -> None:
-        self.size_bytes = sum(self.expected_sizes)
+        self.size_bytes = self.weight * sum(self.expected_sizes)
 
     @property
-    def due_bytes(self) -> int:
+    def due_bytes(self) -> float:
         """Those that have arrived, and those of the next payload."""
-        return self.received_bytes + (self.expected_sizes[0] if self.expected_sizes else 0)
+        return self.weight * (self.received_bytes + (self.expected_sizes[0] if self.expected_sizes else 0))
 
 
 class CollectorTiming:
     """Every statistic has one sample for each worker's name, so that no tenth of the workers can set it."""
 
     def __init__(self) -> None:
+        self.malicious_count = 0
+        """Of the fleet."""
         self._replies = deque[tuple[str, Reply]](maxlen=_MAX_REPLY_COUNT)
         """With their collectors' names, newest request first. That order does not depend on the answers."""
+        self._slack_restored_at: dict[str, float] = {}
         self.push_latencies_s: dict[str, float] = {}
+        """By author: the time until a collector first reported the author's own hash."""
         self._outcomes: dict[str, tuple[float, bool]] = {}
         """When each collector's last collection ended, and whether it failed."""
 
     def add_reply(self, name: str, reply: Reply) -> None:
+        reply.slack_s = self._get_slack_s(name, reply.started_at)
         self._replies.appendleft((name, reply))
 
-    def get_usual_s(self, size_bytes: int, started_at: float, now: float) -> float:
+    def finish_reply(self, name: str, reply: Reply, now: float) -> float:
+        """Return by how much `reply` took longer than usual. Overlapping replies use their slack once."""
+        reply.ended_at, elapsed_s = now, now - reply.started_at
+        usual_s = self.get_usual_s(reply.size_bytes, reply.started_at, now)
+        if (overrun_s := elapsed_s - _MIN_TIMEOUT_S - _TIMEOUT_FACTOR * usual_s) > 0:
+            restored_at = now + _SLACK_RECOVERY_FACTOR * (_MAX_SLACK_S - max(0.0, reply.slack_s - overrun_s))
+            self._slack_restored_at[name] = max(restored_at, self._slack_restored_at.get(name, now))
+        return max(0.0, elapsed_s - usual_s)
+
+    def is_replying(self, name: str, requested_before: float) -> bool:
+        return any(
+            item == name and reply.started_at < requested_before and reply.ended_at == math.inf
+            for item, reply in self._replies
+        )
+
+    def _get_slack_s(self, name: str, now: float) -> float:
+        return _MAX_SLACK_S - max(0.0, self._slack_restored_at.get(name, now) - now) / _SLACK_RECOVERY_FACTOR
+
+    def get_usual_s(self, size_bytes: float, started_at: float, now: float) -> float:
         """Return the time of `size_bytes` at the median rate of replies, for a wait since `started_at`.
 
         The age of an unfinished reply is only a lower bound, so the samples are at least half as old as the
@@ -76,20 +107,23 @@ class CollectorTiming:
         if not reply.expected_sizes:
             return math.inf
         usual_s = self.get_usual_s(reply.due_bytes, reply.started_at, now)
-        return reply.started_at + _MIN_REPLY_TIMEOUT_S + _TIMEOUT_FACTOR * usual_s
+        return reply.started_at + _MIN_TIMEOUT_S + reply.slack_s + _TIMEOUT_FACTOR * usual_s
 
     def get_push_timeout_s(self, transfer_s: float, started_at: float, now: float) -> float:
         """All authors may push at once. `transfer_s` is the time of R parts on a collector's link."""
-        latency_s = statistics.median_low(self.push_latencies_s.values() or [_INITIAL_PUSH_LATENCY_S])
+        samples = self.push_latencies_s.values()
+        is_measured = has_honest_majority(len(samples), self.malicious_count)
+        latency_s = statistics.median_low(samples) if is_measured else _INITIAL_PUSH_LATENCY_S
         frame_s = self.get_usual_s(_FRAME_BYTES, started_at, now)
-        return _MIN_PUSH_TIMEOUT_S + _TIMEOUT_FACTOR * (
-            transfer_s + min(latency_s, _MAX_PUSH_LATENCY_S) + frame_s
-        )
+        return _MIN_TIMEOUT_S + _TIMEOUT_FACTOR * (transfer_s + min(latency_s, _MAX_PUSH_LATENCY_S) + frame_s)
 
     def get_open_deadline(self, transfer_s: float, first_offer_at: float, now: float) -> float:
         """An OpenCollection waits in the same queues as a Forward."""
         return (
-            first_offer_at + _MIN_REPLY_TIMEOUT_S + self.get_push_timeout_s(transfer_s, first_offer_at, now)
+            first_offer_at
+            + _MIN_TIMEOUT_S
+            + _MAX_SLACK_S
+            + self.get_push_timeout_s(transfer_s, first_offer_at, now)
         )
 
     def record_outcome(self, name: str, has_failed: bool, now: float) -> None:
@@ -100,4 +134,5 @@ class CollectorTiming:
         outcomes = self._outcomes.items()
         self._outcomes = {name: item for name, item in outcomes if now < item[0] + _OUTCOME_LIFETIME_S}
         failure_count = sum(has_failed for _, has_failed in self._outcomes.values())
-        return failure_count >= _MIN_FAILURE_COUNT and 2 * failure_count > len(self._outcomes)
+        min_count = max(_MIN_FAILURE_COUNT, self.malicious_count + 1)
+        return failure_count >= min_count and 2 * failure_count > len(self._outcomes)

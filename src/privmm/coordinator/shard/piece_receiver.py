@@ -10,12 +10,12 @@ from collections.abc import Callable, Coroutine, Iterator, Sequence
 import numpy as np
 
 from privmm.chunks.concurrency import run_computation
-from privmm.coding.decoding import WrongResult, finish_interpolation
+from privmm.coding.decoding import WrongResult, finish_interpolation, is_result_forged
 from privmm.coding.pads import add_pad
 from privmm.coordinator import messages
 from privmm.coordinator.sessions import SessionTable, WorkerSession
 from privmm.coordinator.shard.cell import CellPieces
-from privmm.coordinator.shard.collection import AuthorRecord, CollectedCell
+from privmm.coordinator.shard.collection import Audit, AuthorRecord, CollectedCell
 from privmm.coordinator.shard.operands import LiveOperand, OperandStore, SharingRetiredError
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.peer_roles import ShardRole
@@ -104,8 +104,7 @@ class PieceReceiver(ShardRole):
             self._start_task(cell, self._operands.add_holders(operand, []))
 
     def start_check(self, cell: CollectedCell) -> None:
-        pad_keys = {point: author.pad_key for point, author in cell.used_authors.items()}
-        verifier, pieces = cell.pieces.verifier, cell.pieces.list_direct_pieces()
+        verifier, pad_keys, pieces = cell.pieces.verifier, cell.list_pad_keys(), cell.used_pieces
         results = [collector.results for collector in cell.collectors]
         assert verifier
 
@@ -117,6 +116,25 @@ class PieceReceiver(ShardRole):
             self.state.collections.finish_check(cell, outcome if isinstance(outcome, WrongResult) else None)
 
         self._start_task(cell, run_check())
+
+    def start_interpolation(self, cell: CollectedCell, audit: Audit) -> None:
+        assert cell.pieces.verifier
+        parts = [audit.passed_parts[author] for author in cell.used_authors.values()]
+        arguments = (
+            cell.pieces.verifier,
+            cell.list_pad_keys(),
+            cell.used_pieces,
+            audit.prime_index,
+            audit.result,
+            parts,
+        )
+
+        async def run_interpolation() -> None:
+            if not (is_forged := await run_computation(cell.result_bytes, is_result_forged, *arguments)):
+                _logger.error("collection_check_faulty", extra={"run_id": cell.command.run.run_id})
+            self.state.collections.finish_audit(cell, is_forged)
+
+        self._start_task(cell, run_interpolation())
 
     def check_part(
         self, cell: CollectedCell, author: AuthorRecord, prime_index: int, payload: memoryview

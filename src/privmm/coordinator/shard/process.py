@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import logging
 import socket
 import time
 
@@ -11,6 +12,8 @@ from yarl import URL
 
 from privmm.chunks.replication import ChunkReplicator
 from privmm.chunks.server import create_data_application
+from privmm.coding.dealing import is_mac_kernel_correct
+from privmm.coding.decoding import is_pad_kernel_correct
 from privmm.config import CoordinatorConfig, Endpoint
 from privmm.coordinator import messages
 from privmm.coordinator.serving import serve_application
@@ -30,6 +33,8 @@ from privmm.coordinator.shard.scheduler_link import SchedulerLink
 from privmm.coordinator.shard.segments import SegmentStore
 from privmm.coordinator.shard.verifiers import EXPECTED_VALUES_ROUTE, PROJECTION_ROUTE, VerifierBuilder
 from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S, SUSPICION_S
+from privmm.field.aes import HAS_AES
+from privmm.field.ghash import HAS_GHASH
 from privmm.heap import HeapTrimmer
 from privmm.protocol import commands
 from privmm.protocol import messages as worker_messages
@@ -44,6 +49,7 @@ from privmm.runtime import run_until_stopped, wait_for_event
 from privmm.scheduling import events
 
 _MIN_REPORT_INTERVAL_S = 0.05
+_logger = logging.getLogger(__name__)
 
 
 def _get_data_url(endpoint: Endpoint, index: int) -> URL:
@@ -104,6 +110,8 @@ class Shard:
     async def run(self, main_socket: socket.socket) -> None:
         """Serve until the main process closes `main_socket`."""
         await asyncio.get_running_loop().create_unix_connection(lambda: self._main, sock=main_socket)
+        if (HAS_AES and not is_pad_kernel_correct()) or (HAS_GHASH and not is_mac_kernel_correct()):
+            _logger.error("kernel_disabled", extra={"cause": "its AES or GHASH differs from the library's"})
         await self._has_view.wait()  # No peer is admitted before exclusions and revocations are known.
         config = self._config
         application = create_data_application(config, self._chunks, self._sessions.is_revoked)
@@ -142,6 +150,7 @@ class Shard:
 
     def start_epoch(self) -> None:
         self._link.send_event(events.ProjectionsKept(self._segments.list_projected_segments(self._name)))
+        self._piece_receiver.state.collections.return_pauses()
         for key in self._sessions.active:
             self._link.send_event(messages.LinkChanged(key, True))
         self._is_report_due.set()
@@ -163,6 +172,8 @@ class Shard:
                 self._blocks.place_segments(segments)
             case commands.CancelSegment():
                 self._distributor.state.cancel_segment(command)
+            case commands.RolePauses():
+                self._piece_receiver.state.collections.set_pauses(command)
             case worker_messages.Probe():
                 self._sessions.probe_workers(None)
             case messages.MeasurePeerRates():

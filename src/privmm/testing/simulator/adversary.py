@@ -73,7 +73,7 @@ class Adversary:
         for shard in self._cluster.shards.values():
             for key in keys[1:]:
                 shard.add_extra_session(worker, key)
-        network, shards = worker.network, self._cluster.shards
+        network, shards, worker.ignores_grants = worker.network, self._cluster.shards, True
         send_to_shard, send_to_peer = network.send_to_shard, network.send_to_peer
         send_report, send_piece = worker.send_report, worker.send_piece
 

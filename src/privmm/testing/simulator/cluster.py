@@ -203,6 +203,7 @@ class SimulatedCluster:
         for name, shard in self._running_shards.items():
             shard.end_epoch()
             self.term.handle_event(events.ShardJoined(name, self.settings.shard_memory_bytes))
+            shard.piece_receiver.state.collections.return_pauses()
             for key in shard.sessions:
                 self.term.send_event(events.ShardLinkChanged(name, key, True))
         for worker in self.workers.values():

@@ -8,7 +8,7 @@ from privmm.coding.geometry import get_set_id
 from privmm.coding.verification import StripeVerifier
 from privmm.coordinator.sessions import WorkerSession
 from privmm.coordinator.shard.cell import CellPieces, ReceivedPiece
-from privmm.coordinator.shard.collection import AuthorRecord, CollectedCell
+from privmm.coordinator.shard.collection import Audit, AuthorRecord, CollectedCell
 from privmm.coordinator.shard.piece_receiver_state import PieceReceiverState
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.field.primes import get_packed_size
@@ -182,6 +182,14 @@ class SimulatedPieceReceiver(SimulatedRole):
             size_bytes * (_PAD_S_PER_BYTE + _INTERPOLATION_S_PER_BYTE)
         )
         self._clock.call_at(checked_at, self.state.collections.finish_check, cell, wrong_result)
+
+    def start_interpolation(self, cell: CollectedCell, audit: Audit) -> None:
+        size_bytes = len(audit.passed_parts) * cell.part_bytes
+        done_at = self._shard.processor.reserve_time(
+            size_bytes * (2 * _PAD_S_PER_BYTE + 3 * _INTERPOLATION_S_PER_BYTE)
+        )
+        is_forged = any(item.content == WRONG for item in audit.result)
+        self._clock.call_at(done_at, self.state.collections.finish_audit, cell, is_forged)
 
     def check_part(
         self, cell: CollectedCell, author: AuthorRecord, prime_index: int, payload: Any

@@ -1,6 +1,6 @@
 """A simulated worker's PeerNetwork: the production RoleRouter, on its modelled link and processor."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, NamedTuple, cast
 
@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from privmm.testing.simulator.cluster import SimulatedCluster
     from privmm.testing.simulator.shard import SimulatedShard
     from privmm.testing.simulator.worker import SimulatedWorker
+
+_WRITE_BUFFER_BYTES = 3 << 18
 
 
 class SimulatedPayload(NamedTuple):
@@ -78,6 +80,7 @@ class SimulatedNetwork(RoleRouter):
         """A function that `run_in_thread` runs reserves its duration here."""
         self._arrival_times = defaultdict[object, float](float)
         """By receiver: when its last message arrives."""
+        self._unsent_bytes = Counter[str]()
 
     def get_time(self) -> float:
         return self._clock.now
@@ -93,7 +96,7 @@ class SimulatedNetwork(RoleRouter):
         self._clock.call_at(self.thread.free_at, callback, result)
 
     def is_shard_writable(self, shard: str) -> bool:
-        return self._arrival_times[shard] <= self._clock.now + 2 * MESSAGE_LATENCY_S
+        return self._unsent_bytes[shard] < _WRITE_BUFFER_BYTES
 
     def connect_peers(self, peers: Iterable[Peer]) -> None:
         pass
@@ -111,7 +114,8 @@ class SimulatedNetwork(RoleRouter):
             message = falsify_report(message)
         if payload is not None and self._worker.is_connected:
             sent_at = max(self._worker.upload_bytes(payload.nbytes), receiver.receive_bytes(payload.nbytes))
-            self._clock.call_at(sent_at, self.resume_shard, shard)
+            self._unsent_bytes[shard] += payload.nbytes
+            self._clock.call_at(sent_at, self._finish_write, shard, payload.nbytes)
         self._send_frame(shard, sent_at, receiver.receive_frame, self._worker.key, message, payload)
 
     def send_to_peer(self, peer: Peer, message: Message, payload: memoryview | None = None) -> None:
@@ -138,6 +142,10 @@ class SimulatedNetwork(RoleRouter):
         elif (buffer := self.begin_shard_payload(shard, message, payload.nbytes)) is not None:
             self._worker.charge_traffic(payload.nbytes)
             self.receive_from_shard(shard, message, fill_buffer(buffer, payload))
+
+    def _finish_write(self, shard: str, size_bytes: int) -> None:
+        self._unsent_bytes[shard] -= size_bytes
+        self.resume_shard(shard)
 
     def _send_frame(
         self, receiver: str, sent_at: float, deliver: Callable[..., None], *frame: object

@@ -13,6 +13,7 @@ from privmm.protocol.commands import (
     CloseBlock,
     Message,
     OpenCell,
+    RolePauses,
     SendSegment,
     ShardCommand,
 )
@@ -57,6 +58,8 @@ class SimulatedShard:
                 self.piece_receiver.open_cell(command)
             case CloseBlock(block_id):
                 self.piece_receiver.close_block(block_id)
+            case RolePauses():
+                self.piece_receiver.state.collections.set_pauses(command)
             case SendSegment():
                 self.distributor.state.send_segment(command)
             case CancelSegment():

@@ -59,6 +59,8 @@ class SimulatedWorker:
         self.identity = Identity("worker", key, int(key) + 1, key)
         self.holder_id = get_holder_id(key, self.identity.point, self.identity.serial)
         self.profile, self.is_connected = profile, True
+        self.ignores_grants = False
+        """If so, only TCP limits its part of a shared link: one piece at a time."""
         self.network = SimulatedNetwork(cluster, self)
         self.cache = ShareCache(
             self,
@@ -248,7 +250,8 @@ class SimulatedWorker:
             shard, task, _ = self._uploads[0]
             size_bytes = get_piece_size(task.a, task.b)
             carried_at = self._cluster.shards[shard].begin_piece(self.key, task.cell_id, size_bytes)
-            self._clock.call_at(self.upload_bytes(size_bytes), self._finish_upload, carried_at)
+            sent_at = max(self.upload_bytes(size_bytes), carried_at if self.ignores_grants else 0.0)
+            self._clock.call_at(sent_at, self._finish_upload, carried_at)
 
     def _finish_upload(self, carried_at: float) -> None:
         """`carried_at` is when the coordinator's link has carried the piece."""
