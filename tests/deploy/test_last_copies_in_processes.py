@@ -1,5 +1,6 @@
 """Rollbacks, changed mounts, restores and backups keep every intact chunk, on real processes."""
 
+import asyncio
 import json
 import sqlite3
 
@@ -9,7 +10,11 @@ import pytest
 
 import privmm
 from privmm.client import backup
+from privmm.metadata.access_records import ErasureRecord
+from privmm.metadata.checksums import encode_record
 from privmm.metadata.records import JobRecord, MatrixRecord
+from privmm.metadata.sqlite import SqliteStore
+from privmm.metadata.store import Write
 from tests.cluster.support import start_cluster
 from tests.deploy.test_backup import list_chunk_files, wipe_coordinators
 from tests.waiting import wait_until
@@ -64,6 +69,27 @@ def test_restarted_shard_confirms_no_upload_on_an_empty_mount_point(cluster, tmp
     directory.rmdir()
     (tmp_path / "disk").rename(directory)
     assert cluster.connect().multiply([[2]], [[3]]).item() == 6
+
+
+@pytest.mark.parametrize(("state", "chunk_count"), [("requested", 1), ("finished", 0)])
+def test_erasure_request_of_another_store_deletes_no_chunk_and_no_key(cluster, state, chunk_count):
+    client, [node] = cluster.connect(), cluster.coordinators
+    for _ in range(chunk_count):
+        client.upload([[1]])
+    node.kill()
+    for path in node.directory.glob("data/metadata.sqlite*"):
+        path.unlink()
+
+    async def create_other_store():
+        store, key = SqliteStore(node.directory / "data/metadata.sqlite"), ErasureRecord.PREFIX + node.name
+        await store.transact({}, [Write(key, encode_record(key, ErasureRecord(state=state)))])
+        await store.close()
+
+    asyncio.run(create_other_store())
+    node.start()
+    wait_until(lambda: node.get_exit_code() is not None or "coordinator_erased" in node.log_path.read_text())
+    assert len(list_chunk_files(cluster)) == chunk_count and (node.directory / "credential/key.pem").exists()
+    assert "the metadata store" in node.log_path.read_text().splitlines()[-1]
 
 
 def test_backup_saves_everything_but_what_needs_a_lost_chunk(cluster, tmp_path):

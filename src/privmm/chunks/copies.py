@@ -7,6 +7,7 @@ so only the disks themselves tell which copies exist.
 import asyncio
 import contextlib
 import logging
+import random
 import time
 from collections import defaultdict
 from collections.abc import Collection, Sequence
@@ -32,7 +33,7 @@ from privmm.metadata.records import (
     RetirementRecord,
     UploadRecord,
 )
-from privmm.protocol.api import MAX_CHUNK_COUNT, MAX_UPLOAD_COUNT, Request
+from privmm.protocol.api import COPYING_MESSAGE, MAX_CHUNK_COUNT, MAX_UPLOAD_COUNT, Request
 
 COPIES_PATH = "/v1/copies"
 CONCURRENT_REPAIR_COUNT = 8
@@ -154,8 +155,13 @@ class _Survey:
             self.sizes[chunk_id][name] = size_bytes
 
 
-async def confirm_copies(context: MaintenanceContext, chunks: Sequence[Chunk]) -> list[Chunk]:
-    """Return `chunks` with holders that have a copy now, after restoring any that is missing."""
+async def confirm_copies(
+    context: MaintenanceContext, chunks: Sequence[Chunk], timeout_s: float | None = None
+) -> list[Chunk]:
+    """Return `chunks` with holders that have a copy now, after restoring any that is missing.
+
+    If that takes over `timeout_s`, raise an error with COPYING_MESSAGE. A later call continues.
+    """
     if not chunks:
         return []
     survey, copy_count = _Survey(context), context.chunks.copy_count
@@ -170,14 +176,19 @@ async def confirm_copies(context: MaintenanceContext, chunks: Sequence[Chunk]) -
             raise ClusterUnavailableError(f"chunk {chunk.id} is on {names}, and none answers")
         raise ChunkLostError(f"no coordinator has chunk {chunk.id}: its holders have lost their disks")
 
-    async def restore_copies(chunk: Chunk) -> Chunk:
-        if len(chunk.holders) == copy_count:
-            return chunk
-        return msgspec.structs.replace(
-            chunk, holders=await request_repair(context.chunks, chunk, chunk.holders)
-        )
+    async def restore_copies(chunk: Chunk) -> None:
+        holders = await request_repair(context.chunks, chunk, chunk.holders)
+        confirmed[chunk.id] = msgspec.structs.replace(chunk, holders=holders)
 
-    return await map_concurrently(restore_copies, list(map(find_holders, chunks)), CONCURRENT_REPAIR_COUNT)
+    confirmed = {chunk.id: find_holders(chunk) for chunk in chunks}
+    uncopied = [chunk for chunk in confirmed.values() if len(chunk.holders) < copy_count]
+    random.shuffle(uncopied)  # Hedged attempts then copy different chunks.
+    try:
+        async with asyncio.timeout(timeout_s):
+            await map_concurrently(restore_copies, uncopied, CONCURRENT_REPAIR_COUNT)
+    except TimeoutError:
+        raise ClusterUnavailableError(f"{COPYING_MESSAGE}{len(uncopied)}") from None
+    return list(confirmed.values())
 
 
 async def verify_holders(context: MaintenanceContext, chunks: Sequence[Chunk]) -> dict[str, tuple[str, ...]]:

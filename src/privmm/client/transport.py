@@ -30,7 +30,7 @@ from privmm.errors import ClusterUnavailableError, FailureKind, InvalidInputErro
 from privmm.metadata.attempts import EXPIRED_MESSAGE, create_request_id
 from privmm.metadata.records import CoordinatorRecord
 from privmm.protocol.access_versions import ACCESS_VERSION_HEADER, AccessVersionStore, create_headers
-from privmm.protocol.api import REQUEST_ID_HEADER, ErrorReply
+from privmm.protocol.api import COPYING_MESSAGE, REQUEST_ID_HEADER, ErrorReply
 from privmm.protocol.authorization import DATA_PATH_PATTERN
 from privmm.protocol.identity import create_client_context, create_transport_context, load_certificate
 
@@ -126,7 +126,7 @@ class Transport:
         attempts: dict[asyncio.Task[bytes], Endpoint] = {}
         retry_times: dict[Endpoint, float] = {}
         causes: dict[Endpoint, Exception] = {}
-        hedge_at = 0.0
+        hedge_at, uncopied_counts = 0.0, list[int]()
         try:
             while (now := self.clock.get_time()) < deadline:
                 idle = [endpoint for endpoint in self._endpoints if endpoint not in attempts.values()]
@@ -151,6 +151,10 @@ class Transport:
                         # Those that were asked first have been silent longest, and so come last.
                         self._record_answer(endpoint, [*reversed(attempts.values()), *causes])
                         return self._decode_reply(task.result(), reply_type)
+                    if str(error).startswith(COPYING_MESSAGE):
+                        uncopied_counts.append(int(str(error).removeprefix(COPYING_MESSAGE)))
+                        if uncopied_counts[-1] < min(uncopied_counts[:-1], default=0):
+                            deadline = self.clock.get_time() + timeout_s + wait_s
                     if str(error) == EXPIRED_MESSAGE and DATA_PATH_PATTERN.match(path):
                         # This process was suspended. No earlier attempt can write any more, and these
                         # requests name what they change by unique IDs, so one that did is recognized.
@@ -271,9 +275,9 @@ class Transport:
             reply = ErrorReply(f"HTTP status {response.status}")
         if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
             raise _RetryableError(reply.error)
-        if response.status == HTTPStatus.TOO_MANY_REQUESTS:
+        if response.status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.GONE):
             raise ClusterUnavailableError(reply.error)
-        if response.status in (HTTPStatus.FORBIDDEN, HTTPStatus.GONE):
+        if response.status == HTTPStatus.FORBIDDEN:
             raise ClusterUnavailableError(reply.error, kind=FailureKind.ACCESS_DENIED)
         error_type = NotFoundError if response.status == HTTPStatus.NOT_FOUND else InvalidInputError
         raise error_type(reply.error, kind=FailureKind.__members__.get(reply.kind.upper()))

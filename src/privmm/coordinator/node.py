@@ -17,6 +17,7 @@ from privmm.coordinator.control.jobs.holders import HistoryWitness
 from privmm.coordinator.control.jobs.mask_keys import load_mask_key_cipher
 from privmm.coordinator.control.maintenance import run_maintenance
 from privmm.coordinator.control.membership.erasure import (
+    check_erasure_request,
     check_not_revoked,
     erase_coordinator,
     wait_for_erasure_request,
@@ -79,11 +80,12 @@ async def serve_coordinator(
             _serve_cluster(context, supervisor, preserver, on_ready),
             _monitor_external_etcd(config, store),
             witness.run(),
-            wait_for_erasure_request(config, catalog, evacuator),
+            wait_for_erasure_request(config, catalog, evacuator, preserver),
             wait_for_revocation(config, catalog),
         )
         check_not_revoked(config, catalog)
         if catalog.get(ErasureRecord, config.name):
+            check_erasure_request(config, catalog, preserver)
             await retry_until_available(lambda: erase_coordinator(config, catalog, evacuator, chunks.store))
             await asyncio.Event().wait()  # A service manager would restart a process that exits.
     finally:

@@ -18,6 +18,8 @@ MAX_NAME_LENGTH = 200
 MAX_REQUEST_JOB_COUNT = 10_000
 QUEUE_FULL_MESSAGE = "the queue is full"
 """Starts the refusal at MAX_UNFINISHED_JOB_COUNT, which a batch waits out."""
+COPYING_MESSAGE = "repeat the commit: the count of chunks that still need a second copy is "
+"""Starts a 503 reply, and precedes that count. While the count falls, the client's timeout starts again."""
 MAX_UNFINISHED_JOB_COUNT = 20_000
 MAX_JOB_COUNT = 100_000
 MAX_MATRIX_COUNT = 100_000

@@ -40,6 +40,9 @@ from privmm.protocol.api import (
     check_name,
 )
 
+COPYING_TIMEOUT_S = 8.0
+"""A commit reports its progress after this long, so that a client sees two reports within its timeout."""
+
 routes = RouteTable()
 
 
@@ -181,7 +184,9 @@ async def commit_upload(call: Call, matrix_id: str, body: CommitRequest) -> Matr
 
 async def _verify_commit(call: Call, body: CommitRequest) -> CommitRequest:
     context, count = call.api.context, len(body.chunks)
-    chunks = tuple(await confirm_copies(context, body.chunks + body.label_chunks))
+    # Only a caller with a request ID retries. A .npy upload would have to send its body again.
+    timeout_s = COPYING_TIMEOUT_S if call.request.method == "POST" and call.get_attempt() else None
+    chunks = tuple(await confirm_copies(context, body.chunks + body.label_chunks, timeout_s))
     statistics = await compute_statistics(context.chunks, chunks[:count], body.receipts, body.value_bits)
     return msgspec.structs.replace(
         body, chunks=chunks[:count], label_chunks=chunks[count:], statistics=statistics

@@ -6,6 +6,7 @@ import os
 import shutil
 from collections.abc import Awaitable, Callable, Iterable
 
+from privmm.chunks.preservation import Preserver
 from privmm.chunks.store import ChunkStore
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.access.history import commit_access_change
@@ -24,10 +25,28 @@ from privmm.protocol.operations_api import Revocation
 _logger = logging.getLogger(__name__)
 
 
-async def wait_for_erasure_request(config: CoordinatorConfig, catalog: Catalog, evacuator: Evacuator) -> None:
+async def wait_for_erasure_request(
+    config: CoordinatorConfig, catalog: Catalog, evacuator: Evacuator, preserver: Preserver
+) -> None:
     """Return once the erasure is requested, and the shards and services may stop."""
     await catalog.wait_until(lambda: catalog.get(ErasureRecord, config.name), None)
+    check_erasure_request(config, catalog, preserver)
     await _evacuate(config, catalog, evacuator.finish_drain)
+
+
+def check_erasure_request(config: CoordinatorConfig, catalog: Catalog, preserver: Preserver) -> None:
+    """A request has only a name, so it may be another store's, or concern an earlier coordinator."""
+    record, count = catalog.get(ErasureRecord, config.name), len(preserver.chunk_ids)
+    if count:
+        raise InvalidInputError(
+            f"the metadata store requests the erasure of {config.name}, which keeps {count} chunks of "
+            "another store: start it on that store, or delete its chunks/state/preserved.txt"
+        )
+    if record and record.state == "finished" and not _is_any_revoked(_list_own_certificates(config), catalog):
+        raise InvalidInputError(
+            f"the metadata store has erased another coordinator named {config.name}: start this one on its "
+            "own cluster's store, or add a coordinator with a new name"
+        )
 
 
 async def _evacuate(config: CoordinatorConfig, catalog: Catalog, step: Callable[[], Awaitable[None]]) -> None:
