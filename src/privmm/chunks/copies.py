@@ -54,7 +54,7 @@ class CopyQuery(Request, frozen=True):
     verify_on: str = ""
     """The name of the queried coordinator. It then reads `chunk_ids`, and reports only verified copies."""
     checkpoint_revision: int = 0
-    """Answer only once the disk's checkpoint includes this revision."""
+    """Answer a coordinator only once the disk's checkpoint includes this revision."""
 
 
 async def list_local_copies(replicator: ChunkReplicator, query: CopyQuery) -> dict[str, int]:

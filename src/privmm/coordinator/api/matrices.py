@@ -235,7 +235,7 @@ def find_committed_matrix(call: Call) -> MatrixRecord | None:
 @routes.add("POST", COPIES_PATH)
 async def list_copies(call: Call, body: CopyQuery) -> dict[str, int]:
     """Report the sizes of chunk files on this coordinator's own disk."""
-    if body.checkpoint_revision:
+    if body.checkpoint_revision and call.is_from_coordinator:
         await call.api.context.save_checkpoint(body.checkpoint_revision)
     if body.owner_ids and not call.is_from_coordinator:
         # A chunk's ID suffices to read it, so a client gets only those of audited matrices and products.
