@@ -16,6 +16,7 @@ from privmm.client.batch.digests import check_size, hash_files, hash_matrix, is_
 from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
 from privmm.client.formats.directories import check_directory
 from privmm.client.formats.locations import LocalLocation
+from privmm.client.formats.netcdf_variables import exclude_netcdf4
 from privmm.client.formats.provenance import read_declaration
 from privmm.client.formats.source import ReadError, translate_read_errors
 from privmm.client.formats.streams import is_stream
@@ -68,6 +69,10 @@ class Input(Factor):
     def __init__(self, name: str, source: Any, side: str, options: Mapping[str, Any]) -> None:
         super().__init__(name, source, side, options)
         self.description = name
+        self.shape: tuple[int, ...] | None = None
+        """Read once, in the caller's thread. That of a stream is unknown, because it may take a query."""
+        with contextlib.suppress(Exception):  # The source may be any library's object, or a path.
+            self.shape = None if is_stream(source) else tuple(map(int, source.shape))
         self._key: str | None = None
         self._random_key = compute_key(secrets.token_hex())
 
@@ -78,9 +83,14 @@ class Input(Factor):
             return 0
         if isinstance(self.source, list | tuple):
             return 8 * sum(len(row) if hasattr(row, "__len__") else 1 for row in self.source)
-        if is_stream(self.source) or self.options.get("long") or not hasattr(self.source, "shape"):
+        if self.shape is None or self.options.get("long"):
             return None
-        return int(math.prod(self.source.shape) * getattr(getattr(self.source, "dtype", None), "itemsize", 8))
+        return int(math.prod(self.shape) * getattr(getattr(self.source, "dtype", None), "itemsize", 8))
+
+    @property
+    def row_count(self) -> int | None:
+        row_count = super().row_count
+        return self.shape[0] if row_count is None and self.shape else row_count
 
     @property
     def key(self) -> str:
@@ -144,7 +154,8 @@ class Input(Factor):
         """
         if isinstance(self.source, Matrix):
             return self.source.id
-        version = getattr(self.source, "privmm_version", None)
+        with exclude_netcdf4():  # It looks up an unknown attribute in the file.
+            version = getattr(self.source, "privmm_version", None)
         return ("declared", self.name, version) if isinstance(version, str) else hash_matrix(self)
 
 

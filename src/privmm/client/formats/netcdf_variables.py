@@ -1,5 +1,6 @@
 """Reader of the open variables of netCDF4."""
 
+import gc
 import posixpath
 import sys
 import threading
@@ -22,14 +23,33 @@ from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.errors import InvalidInputError
 
-_NETCDF_LOCK = threading.Lock()
+_NETCDF_LOCK = threading.RLock()
 """netCDF4 releases the GIL, but its C library is not thread-safe, even for different files."""
+
+
+@contextmanager
+def exclude_netcdf4() -> Iterator[None]:
+    """Keep other threads out of netCDF4. The garbage collector closes its files, on any thread."""
+    if "netCDF4" not in sys.modules:
+        yield
+        return
+    with _NETCDF_LOCK:
+        was_enabled = gc.isenabled()
+        gc.disable()
+        try:
+            statistics = gc.get_stats()
+            while gc.get_stats() == statistics:  # The call does nothing while another thread collects.
+                gc.collect(0)
+            yield
+        finally:
+            if was_enabled:
+                gc.enable()
 
 
 @contextmanager
 def _lock_netcdf4() -> Iterator[None]:
     """xarray has a lock of its own, under which it reads coordinates and closes files."""
-    with _NETCDF_LOCK, getattr(sys.modules.get("xarray.backends.locks"), "NETCDFC_LOCK", nullcontext()):
+    with exclude_netcdf4(), getattr(sys.modules.get("xarray.backends.locks"), "NETCDFC_LOCK", nullcontext()):
         yield
 
 

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import os
+import threading
 from collections.abc import Callable, Container, Iterator, Mapping
 from typing import Any, cast
 
@@ -16,6 +17,7 @@ from privmm.chunks.manifests import Matrix, choose_chunk_shape
 from privmm.chunks.scales import Scales
 from privmm.client.connection import Connection
 from privmm.client.formats import Location, MatrixSource, open_source, parse_location
+from privmm.client.formats.netcdf_variables import exclude_netcdf4
 from privmm.client.formats.source import READ_SIZE_BYTES
 from privmm.client.formats.spools import MemoryBudget
 from privmm.client.formats.streams import SpooledStream, is_stream
@@ -42,6 +44,8 @@ class Factor:
         self.used_columns: Container[str] | None = None
         self.listed_columns: Container[str] | None = None
         self.memory_budget: MemoryBudget | None = None
+        self.source_lock = threading.RLock()
+        """Held while a function runs or a stream is read. The inputs of a call share one."""
         self.choose_id_column: Callable[[], str | int | None] = lambda: None
         """For weights with unproven row IDs: returns the column of values that holds the features' names."""
         self.uploaded_names: tuple[str, ...] | None = None
@@ -71,11 +75,8 @@ class Factor:
 
     @property
     def row_count(self) -> int | None:
-        """None until the source has stated it, or has been read."""
-        if (row_count := self._first_observations.get("row count")) is None:
-            with contextlib.suppress(Exception):  # The source may be any library's object, or a path.
-                return int(self.source.shape[0])
-        return cast(int | None, row_count)
+        """None until a read has shown it. Any thread may ask, so the source is not consulted."""
+        return cast(int | None, self._first_observations.get("row count"))
 
     @property
     def source_digest(self) -> bytes:
@@ -88,9 +89,32 @@ class Factor:
         if self.source_digest not in stored.source_digests:
             raise _create_change_error(self.side, "values or order")
 
+    @contextlib.contextmanager
+    def _lock_source(self) -> Iterator[None]:
+        with self.source_lock, exclude_netcdf4():
+            yield
+
+    @contextlib.contextmanager
+    def _hold_source(self) -> Iterator[list[Any]]:
+        """Yield the only reference to a function's result, whose finalizer may close a file."""
+        sources = [self.load_source()]
+        try:
+            yield sources
+        finally:
+            with self._lock_source() if callable(self.source) else contextlib.nullcontext():
+                sources.clear()
+
     def load_source(self) -> Any:
-        source = self._cache.get("stream") or (self.source() if callable(self.source) else self.source)
-        return self._cache.setdefault("stream", SpooledStream(source)) if is_stream(source) else source
+        """A stream is read at once, because the next query on its connection would end it."""
+        if not (callable(self.source) or is_stream(self.source)):
+            return self.source
+        with self._lock_source():
+            if "stream" not in self._cache:
+                source = self.source() if callable(self.source) else self.source
+                if not is_stream(source):
+                    return source
+                self._cache["stream"] = SpooledStream(source)
+            return self._cache["stream"].load()
 
     def open_unchecked(self, as_float: bool, **overrides: Any) -> MatrixSource:
         """Open the source with `overrides` of its reader options. It is not compared with other reads."""
@@ -100,7 +124,8 @@ class Factor:
         options |= {"is_weights": self.side == "weights", "listed_columns": self.listed_columns}
         options |= {"memory_budget": self.memory_budget, "cache": self._cache}
         converter = FloatConverter() if as_float else None
-        return open_source(self.load_source(), converter=converter, **(options | overrides))
+        with self._hold_source() as sources:
+            return open_source(sources[0], converter=converter, **(options | overrides))
 
     def open_source(self, as_float: bool = False) -> MatrixSource:
         if self.read_error is not None:
@@ -163,16 +188,17 @@ class Factor:
 
     def has_decimal_type(self) -> bool:
         """Return whether the input could hold decimals, whatever values it does hold."""
-        given = self.load_source()
-        # A list has no dtype but that of its values.
-        if self.options.get("fill_missing") is not None or isinstance(given, list | tuple):
-            return True
+        with self._attribute_errors(), self._hold_source() as sources:
+            # A list has no dtype but that of its values.
+            if self.options.get("fill_missing") is not None or isinstance(sources[0], list | tuple):
+                return True
+            is_path = isinstance(sources[0], str | os.PathLike | Location)
+            location = parse_location(sources[0]) if is_path else None
         with self.open_source() as source:
             if source.value_bits < MAX_VALUE_BITS:
                 return False
         with self.open_source(as_float=True) as source:
-            if isinstance(given, str | os.PathLike | Location):
-                location = parse_location(given)
+            if location is not None:
                 suffix = get_suffix(location)
                 if suffix in TEXT_SUFFIXES or (suffix != ".zarr" and location.is_directory()):
                     return True  # Text has no dtype, and a partitioned directory may hold text.

@@ -100,7 +100,9 @@ def apply_read_settings(
 ) -> None:
     """Call it before any read. With missing_weights, a column that no model lists is then read as 0."""
     budget = MemoryBudget(client_memory // 3 - _TRANSIT_BYTES) if client_memory else None
+    source_lock = threading.RLock()
     for factor in (*features, *weights):
+        factor.source_lock = source_lock
         factor.has_as_float, factor.memory_budget = scoring.as_float, budget
     # The copies prevent reference cycles, which would keep the inputs in memory after the call.
     get_name_sets = functools.cache(functools.partial(_read_name_sets, list(map(copy.copy, features))))
