@@ -665,3 +665,22 @@ def test_superseded_run_leaves_its_spool_to_the_later_run(client, monkeypatch):
     with pytest.raises(PrivmmError, match="took over"):
         run_with_weight(client, "scores", 1, format="csv")
     assert len(list(Path("scores").glob("*/spool/*"))) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late_commit_replaces_output.md")
+def test_commit_that_no_abort_and_no_condition_stops_replaces_no_output(
+    client, other_client, s3, bucket_url, monkeypatch
+):
+    """moto ignores If-Match in CompleteMultipartUpload."""
+
+    def take_over_by_force():
+        deny_abort(monkeypatch)
+        take_over_with_weight(other_client, bucket_url, 2, force_takeover=True)
+
+    run_with_weight(client, bucket_url, 3)
+    intercept_once(
+        monkeypatch, s3fs.S3File, "commit", take_over_by_force, lambda file: file.path.endswith(".npy")
+    )
+    with pytest.raises(PrivmmError, match="took over"):
+        run_with_weight(client, bucket_url, 1)
+    assert np.load(io.BytesIO(s3.cat(f"{bucket_url}/a__m.npy"))).item() == 2

@@ -261,3 +261,82 @@ def test_call_stays_attached_if_tmpdir_refuses_its_rows(client, monkeypatch):
     monkeypatch.setattr(plan, "GROUP_BYTES", 1)
     monkeypatch.setattr(consumer_calls.DetachableJob, "detach", detach_with_limit)
     assert client.run_batch(features, weights, consumer=check_product, window=1).succeeded_count == 2
+
+
+@pytest.mark.parametrize("model_count", [1, 8], ids=["alone", "packed"])
+def test_refusal_of_the_row_ids_fails_only_its_product(client, model_count):
+    cohorts = {"a": pd.DataFrame({"x": [1], "mrn": [7]}), "b": pd.DataFrame({"x": [1]})}
+    models = {f"m{index}": pd.Series({"x": index}) for index in range(model_count)}
+    summary = client.run_batch(
+        cohorts, models, consumer=lambda product, _: product.job.get_labels(), missing_weights="zero"
+    )
+    assert summary.succeeded_count == model_count and "'mrn'" in summary.failures["a__m0.npy"]
+
+
+@pytest.mark.parametrize("model_count", [1, 8], ids=["alone", "packed"])
+@pytest.mark.parametrize(("unit", "tolerance"), [(1e2, 1e-2), (1e40, None)], ids=["tolerance", "range"])
+def test_consumer_gets_no_float32_block_of_a_refused_product(client, model_count, unit, tolerance):
+    (features, weights), blocks = create_inputs(1, model_count, dtype=float), []
+    features["a0"] = unit * (1e3 + 1e-5 * features["a0"])
+    summary = client.run_batch(
+        features,
+        weights,
+        consumer=lambda _, items: blocks.extend(items),
+        output_dtype="float32",
+        tolerance=tolerance,
+    )
+    assert ["float32" in cause for cause in summary.failures.values()] == [True] * model_count
+    assert not blocks
+
+
+def test_error_bound_covers_float32_if_the_consumer_stops_at_the_last_row(client):
+    (features, weights), blocks = create_inputs(1, 1, dtype=float), []
+    features["a0"] = 1e5 + 1e-3 * features["a0"]
+    summary = client.run_batch(
+        features, weights, consumer=lambda _, items: blocks.append(next(items)), output_dtype="float32"
+    )
+    assert np.abs(blocks[0] - features["a0"] @ weights["m0"]).max() <= summary.error_bound
+
+
+def test_late_error_for_a_packed_model_ends_the_batch_while_other_calls_wait(client, monkeypatch):
+    has_other_call, has_ended, were_released = threading.Event(), threading.Event(), []
+
+    def store_product(product, blocks):
+        if product.weights == "m0":
+            has_other_call.wait(TIMEOUT_S)
+            raise ConnectionError("planted failure")
+        has_other_call.set()
+        were_released.append(has_ended.wait(TIMEOUT_S))
+
+    monkeypatch.setattr(consumer_calls, "SHUTDOWN_TIMEOUT_S", 0.5)
+    with pytest.raises(ConnectionError, match="planted"):
+        client.run_batch(*create_inputs(1, 8), consumer=store_product)
+    has_ended.set()
+    wait_until(lambda: were_released)
+    assert all(were_released)
+
+
+@pytest.mark.parametrize(("row_count", "max_call_count"), [(5, 32), (1 << 15, 4)], ids=["count", "memory"])
+def test_slow_calls_for_packed_models_are_limited(client, monkeypatch, row_count, max_call_count):
+    """Each call takes 1 MiB for 2**15 rows. The calls return once no further one has started for 1 s."""
+    running, counts, has_returned = set(), [], threading.Event()
+
+    def store_product(product, blocks):
+        running.add(product[:2])
+        counts.append(len(running))
+        while not has_returned.is_set():
+            count = len(counts)
+            if not has_returned.wait(1) and count == len(counts):
+                has_returned.set()
+        running.remove(product[:2])
+
+    monkeypatch.setattr(consumer_calls, "STALL_TIMEOUT_S", TIMEOUT_S)
+    summary = client.run_batch(
+        *create_inputs(2, 24, row_count, 1), consumer=store_product, client_memory=32 << 20
+    )
+    assert summary.succeeded_count == 48 and max(counts) <= max_call_count
+
+
+@pytest.mark.parametrize("row_count", [5, 1 << 13], ids=["count", "memory"])
+def test_calls_for_packed_models_wait_for_more_than_their_limit(client, row_count):
+    run_joined_batch(client, *create_inputs(2, 20, row_count, 1), client_memory=32 << 20)

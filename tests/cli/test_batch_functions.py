@@ -1,12 +1,22 @@
-"""The threads on which a batch calls the functions that are its sources."""
+"""Sources that are functions or streams: one thread uses them at a time, and a failed read is final."""
 
+import gc
+import itertools
 import threading
 from contextlib import suppress
 
+import netCDF4
+import numpy as np
+import pandas as pd
+import pyarrow as pa
 import pytest
 
+from privmm.client.batch import reporting
+from privmm.client.formats.netcdf_variables import exclude_netcdf4
+from privmm.client.scoring.links import NOT_LOGISTIC_INDEX_NAME
+from tests.waiting import wait_until
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/netcdf4_functions_crash.md")
+
 def test_functions_that_are_not_thread_safe_never_overlap(client, tmp_path):
     barrier, overlaps = threading.Barrier(2), []
 
@@ -19,3 +29,141 @@ def test_functions_that_are_not_thread_safe_never_overlap(client, tmp_path):
 
     client.run_batch({name: lambda: load_cohort() for name in "ab"}, {"m": [[1]]}, tmp_path / "scores")
     assert not overlaps
+
+
+class Connection:
+    """Like DuckDB 1.5: a query ends the open result, without an error."""
+
+    def __init__(self, read_batch):
+        self.query_count, self._read_batch = 0, read_batch
+
+    def run_query(self):
+        self.query_count += 1
+        return pa.RecordBatchReader.from_batches(
+            pa.schema({"x": pa.int64()}), self._iterate(self.query_count)
+        )
+
+    def _iterate(self, query_count):
+        for value in range(3):
+            self._read_batch()
+            if self.query_count == query_count:
+                yield pa.record_batch({"x": [value]})
+
+
+class Relation:
+    def __init__(self, connection):
+        self._connection = connection
+
+    @property
+    def shape(self):
+        self._connection.run_query()
+        return 3, 1
+
+    def __arrow_c_stream__(self, requested_schema=None):
+        return self._connection.run_query().__arrow_c_stream__(requested_schema)
+
+
+def test_progress_report_runs_no_query(client, monkeypatch):
+    report_counts, scores, measure_work = [0], [], reporting.PartReporter._measure_work
+
+    def count_report(reporter):
+        measure_work(reporter)
+        report_counts.append(report_counts[-1] + 1)
+
+    def wait_for_report():
+        count = report_counts[-1]
+        wait_until(lambda: report_counts[-1] > count + 1)
+
+    monkeypatch.setattr(reporting, "REPORT_PERIOD_S", 0.05)
+    monkeypatch.setattr(reporting.PartReporter, "_measure_work", count_report)
+    cohorts = {"a": Relation(Connection(wait_for_report))}
+    client.run_batch(cohorts, {"m": [[2]]}, consumer=lambda product, blocks: scores.extend(blocks))
+    assert np.concatenate(scores).ravel().tolist() == [0, 2, 4]
+
+
+def test_stream_of_a_function_is_read_before_the_next_function_runs(client):
+    has_second_query = threading.Event()
+    connection = Connection(lambda: has_second_query.wait(0.3))
+
+    def run_query():
+        stream = connection.run_query()
+        if connection.query_count > 1:
+            has_second_query.set()
+        return stream
+
+    summary = client.run_batch({name: lambda: run_query() for name in "ab"}, {"m": [[2]]}, "scores")
+    assert summary.failures == {}
+    assert [np.load(f"scores/{name}__m.npy").ravel().tolist() for name in "ab"] == [[0, 2, 4]] * 2
+
+
+def test_no_finalizer_runs_on_another_thread_while_netcdf4_is_in_use():
+    is_finalizing, has_finalized = threading.Event(), threading.Event()
+
+    class File:
+        def __del__(self):
+            is_finalizing.set()
+            threading.Event().wait(0.3)
+            has_finalized.set()
+
+    def collect_file():
+        file = File()
+        file.cycle = file
+        del file
+        gc.collect()
+
+    (thread := threading.Thread(target=collect_file)).start()
+    is_finalizing.wait()
+    with exclude_netcdf4():
+        assert has_finalized.is_set() and not gc.isenabled()
+    thread.join()
+    assert gc.isenabled()
+
+
+@pytest.mark.parametrize("is_lazy", [False, True])
+def test_functions_may_open_files_with_netcdf4(client, is_lazy):
+    values = np.arange(40_000, dtype=np.int32).reshape(-1, 4)
+    for index in range(12):
+        with netCDF4.Dataset(f"{index}.nc", "w") as file:
+            dimensions = [file.createDimension(*item) for item in zip("pf", values.shape, strict=True)]
+            file.createVariable("x", "i4", dimensions, zlib=True, chunksizes=(20, 4))[:] = values + index
+
+    def open_variable(index):
+        variable = netCDF4.Dataset(f"{index}.nc")["x"]
+        return variable if is_lazy else variable[:]
+
+    cohorts = {f"c{index}": lambda index=index: open_variable(index) for index in range(12)}
+    options = {"features_options": {"column_names": False}}
+    assert client.run_batch(cohorts, {"m": np.ones((4, 1), int)}, "scores", **options).failures == {}
+    np.testing.assert_array_equal(np.load("scores/c7__m.npy")[:, 0], (values + 7).sum(axis=1))
+
+
+def create_flaky_function(source, failed_call_index):
+    call_indexes = itertools.count()
+
+    def load_source():
+        if next(call_indexes) == failed_call_index:
+            raise ConnectionError("planted failure")
+        return source
+
+    load_source.privmm_version = "1"
+    return load_source
+
+
+def test_read_error_does_not_skip_the_check_of_the_link(client):
+    model = pd.DataFrame({"risk": [0.5]}, pd.Index(["x"], name=NOT_LOGISTIC_INDEX_NAME))
+    summary = client.run_batch(
+        {"a": [[0.1]]}, {"m": create_flaky_function(model, 0)}, "scores", link="logistic"
+    )
+    assert "planted failure" in summary.failures["a__m.npy"] and summary.is_retryable
+
+
+@pytest.mark.parametrize("failed_call_index", range(6))
+def test_read_error_fails_the_product_whichever_read_has_it(client, failed_call_index):
+    """The first reads choose between exact and scaled values, and the scales."""
+    models = {"m": create_flaky_function([[0.5]], failed_call_index), "n": [[2]]}
+    summary = client.run_batch({"a": np.array([[3]])}, models, "scores", as_float=True)
+    assert np.load("scores/a__n.npy").item() == pytest.approx(6)
+    if summary.failures:
+        assert "planted failure" in summary.failures["a__m.npy"] and summary.is_retryable
+    else:
+        assert np.load("scores/a__m.npy").item() == pytest.approx(1.5)

@@ -622,3 +622,49 @@ def test_complete_rerun_resolves_a_batch_of_which_one_part_ran(client, name, run
     assert any(name in text for text in client.get_cluster_status().batch_problems)
     run_part("0/1", weights=weights)
     assert not any(name in text for text in client.get_cluster_status().batch_problems)
+
+
+@pytest.mark.parametrize("part_count", [1, 2])
+@pytest.mark.parametrize("repair", ["removal", "export"])
+def test_other_cohorts_leave_a_rejected_input_in_view(client, name, run_part, part_count, repair):
+    def run_parts(site):
+        return [run_part((index, part_count), site=site) for index in range(part_count)][-1]
+
+    for site, stem in (("adults", "north"), ("children", "east")):
+        os.mkdir(site)
+        np.save(f"{site}/{stem}.npy", np.ones((2, 2), int))
+    os.mkdir("adults/south")
+    failed = run_parts("adults")
+    assert run_parts("children").id != failed.id
+    assert client.get_batch_status(failed.id).state == "failed" and list_problems(client, name)
+    os.rmdir("adults/south")
+    if repair == "export":
+        shutil.copy("adults/north.npy", "adults/south.npy")
+    assert run_parts("adults").state == "succeeded" and not list_problems(client, name)
+
+
+def test_other_cohorts_leave_the_products_of_a_succeeded_batch_listed(client, run_part):
+    first, second = (run_part("0/1", site={stem: np.ones((2, 2), int)}) for stem in "ab")
+    assert first.id != second.id
+    assert {item.features for item in client.list_products(batch_id=first.id).products} == {"a"}
+
+
+@pytest.mark.parametrize(
+    "difference",
+    [
+        "name",
+        "option",
+        pytest.param(
+            "value",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bugs/batch_id_joins_other_inputs.md"
+            ),
+        ),
+    ],
+)
+def test_batch_id_joins_no_first_runs_of_other_inputs(run_part, name, difference):
+    cohort, batch_id = np.ones((2, 2), int), compute_key(name)
+    run_part("0/2", "first", {"a": cohort}, batch_id=batch_id)
+    cohorts = {"name": {"b": cohort}, "value": {"a": -cohort}}.get(difference, {"a": cohort})
+    options = {"fractional_bits": 4} if difference == "option" else {}
+    assert run_part("1/2", "second", cohorts, batch_id=batch_id, **options).state == "incomplete"

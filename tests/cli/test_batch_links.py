@@ -2,6 +2,8 @@
 
 import io
 import json
+import threading
+from contextlib import suppress
 from pathlib import Path
 
 import duckdb
@@ -251,3 +253,37 @@ def test_parts_on_s3_never_reuse_the_output_of_other_options(client, s3, bucket_
 def test_invalid_option_is_named(client, options):
     with pytest.raises(InvalidInputError, match=next(iter(options))):
         client.run_batch({"a": [[1]]}, {"m": [[1]]}, "scores", **options)
+
+
+@pytest.mark.parametrize(("model_count", "column_count"), [(6, 100), (8, 50)], ids=["alone", "packed"])
+def test_ranks_of_all_products_share_half_of_client_memory(client, monkeypatch, model_count, column_count):
+    select_top_scores, barrier, held_sizes, totals = (
+        top_scores.select_top_scores,
+        threading.Barrier(3),
+        [],
+        [],
+    )
+
+    def select_together(blocks, shape, count, dtype):
+        held_sizes.append(80 * count * shape[1])
+        totals.append(sum(held_sizes))
+        with suppress(threading.BrokenBarrierError):
+            barrier.wait(1)
+        result = select_top_scores(blocks, shape, count, dtype)
+        held_sizes.pop()
+        return result
+
+    monkeypatch.setattr(top_scores, "select_top_scores", select_together)
+    weights = {f"m{index}": np.full((2, column_count), index) for index in range(model_count)}
+    client_memory = 3 * 80 * 100 * column_count
+    summary = client.run_batch(
+        {"a": np.ones((100, 2), int)}, weights, "scores", top_k=100, client_memory=client_memory
+    )
+    assert summary.succeeded_count == model_count and max(totals) <= client_memory // 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unmarked_model_gets_link.md")
+def test_link_refuses_a_multinomial_model_that_has_lost_its_mark(client):
+    multinomial = export_weights(fit_model(LogisticRegression(), SIGNALS.argmax(axis=1)), "class")
+    table = pd.concat([multinomial, WEIGHTS["risk"]], axis=1)
+    assert client.run_batch({"a": COHORT}, {"m": table}, "scores", **OPTIONS).failures

@@ -1,6 +1,7 @@
 """Long tables, Arrow streams, and cohorts whose columns differ, from their sources to scores."""
 
 import io
+import os
 from pathlib import Path
 
 import deltalake
@@ -182,3 +183,36 @@ def test_weights_beyond_client_memory_pass_through_files(client, monkeypatch, as
     assert not client.run_batch({"a": features}, {"m": weights}, "scores", **options).failures
     expected = features @ weights.iloc[1:] + weights.iloc[0]
     np.testing.assert_allclose(np.load("scores/a__m.npy"), expected, 1e-3 * as_float, 1e-2 * as_float)
+
+
+@pytest.mark.parametrize(
+    "pattern", ["part-0000{}-c000.parquet", "part.{}.parquet", "data_{}.parquet", f"{'0f' * 16}-{{}}.parquet"]
+)
+def test_parts_of_a_long_table_are_not_taken_for_cohorts(client, pattern):
+    os.makedirs("cohorts/visits")
+    for index, code in enumerate("xy"):
+        cells = pd.DataFrame({"id": ["p"], "code": [code], "value": [1]})
+        cells.to_parquet(f"cohorts/visits/{pattern.format(index)}")
+    models = {"m": pd.Series({"x": 1, "y": 2})}
+    options = {"missing_features": "zero", "features_options": {"long": "id,code,value"}}
+    with pytest.raises(InvalidInputError, match="Pass the directory above it"):
+        client.run_batch("cohorts/visits", models, "scores", **options)
+    assert client.run_batch("cohorts", models, "scores", **options).failures == {}
+    assert np.load("scores/visits__m.npy").item() == 3
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize("fault", ["row IDs", "names", "order"])
+def test_dry_run_has_the_refusals_that_the_headers_decide(client, suffix, fault):
+    cohort = pd.DataFrame({"mrn": [7], "x": [1], "y": [2]})
+    cohorts, model, options = {
+        "row IDs": ([cohort], pd.Series({"x": 1}), {"missing_weights": "zero"}),
+        "names": ([cohort], pd.Series({"x": 1, "y": 2, "z": 3}), {}),
+        "order": ([cohort, cohort.iloc[:, ::-1]], np.ones((3, 1), int), {}),
+    }[fault]
+    os.mkdir("cohorts")
+    for index, frame in enumerate(cohorts):
+        getattr(frame, f"to_{suffix}")(f"cohorts/c{index}.{suffix}", index=False)
+    arguments = "cohorts", {"m": model}, "scores"
+    failures = client.estimate_batch(*arguments, format="parquet", **options).failures
+    assert failures and failures == client.run_batch(*arguments, format="parquet", **options).failures

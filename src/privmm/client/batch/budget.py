@@ -1,8 +1,10 @@
 """The bound on the products that a batch has submitted and not yet deleted from the cluster."""
 
+import bisect
 import contextlib
+import itertools
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from privmm.protocol.api import MAX_UNFINISHED_JOB_COUNT
 from privmm.protocol.operations_api import ClusterStatus
@@ -32,30 +34,34 @@ def choose_result_limit(status: ClusterStatus, input_bytes: int) -> int:
 
 
 class JobBudget:
-    """Thread-safe. It bounds the count of jobs; the cluster bounds the space of those that it stores."""
+    """Thread-safe. It bounds the jobs, each of which costs at least 1.
+
+    The cluster bounds the space of those that it stores.
+    """
 
     def __init__(self) -> None:
-        self._held_count = 0
+        self._held_cost = 0
         self._error: BaseException | None = None
         self._condition = threading.Condition()
 
-    def reserve(self, count: int) -> int:
-        """Wait for room for `count` jobs or for half of the limit, and return how many are reserved."""
-        count = min(count, MAX_HELD_JOB_COUNT // 2)
+    def reserve(self, costs: Iterable[int]) -> int:
+        """Wait for room for all jobs, or for the first that cost half of the limit. Return their count."""
+        totals = list(itertools.accumulate(costs))
+        count = max(1, bisect.bisect(totals, MAX_HELD_JOB_COUNT // 2))
         with self._condition:
-            self._condition.wait_for(lambda: self._error or self._held_count + count <= MAX_HELD_JOB_COUNT)
+            self._condition.wait_for(lambda: self._error or self.try_reserve(totals[count - 1]))
             self.raise_if_aborted()
-            self._held_count += count
         return count
 
-    def add_existing(self) -> None:
-        """Count a job whether or not it fits."""
+    def try_reserve(self, cost: int) -> bool:
         with self._condition:
-            self._held_count += 1
+            has_room = self._held_cost + cost <= MAX_HELD_JOB_COUNT
+            self._held_cost += cost * has_room
+            return has_room
 
-    def release(self) -> None:
+    def release(self, cost: int) -> None:
         with self._condition:
-            self._held_count -= 1
+            self._held_cost -= cost
             self._condition.notify_all()
 
     def abort(self, error: BaseException) -> None:

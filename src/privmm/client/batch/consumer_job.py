@@ -7,6 +7,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.chunks.labels import Labels
+from privmm.chunks.manifests import Manifest
 from privmm.client.batch.streamed_job import RepeatedReadError
 from privmm.client.job import Job
 
@@ -30,6 +32,10 @@ class ConsumerJob(Job):
         except Exception as error:
             self.product_error = error
             raise
+
+    def _read_declared_labels(self, manifest: Manifest) -> Labels:
+        with self._record_error():
+            return super()._read_declared_labels(manifest)
 
     def _iterate_scores(self, *arguments: Any, **options: Any) -> Generator[NDArray[Any], None, None]:
         with self._record_error():

@@ -41,6 +41,11 @@ class BatchContext:
             return ""
         return compute_key(features.read_axis(self.client._connection).labels)[:12]
 
+    def check_pair(self, product: Product) -> None:
+        """New, adopted and estimated products pass it alike. A pack's pairs did before they were packed."""
+        if product.unpack() == (product,):
+            self.order_checker.check_pair(*product.inputs)
+
     def find_refusals(self, products: Sequence[Product]) -> dict[Product, InvalidInputError]:
         """Return the cause for each product that would miss the tolerance again, or has the wrong link."""
         models = {product.weights for product in products} if self.plan.options.link else ()

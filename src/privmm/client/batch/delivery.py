@@ -1,31 +1,33 @@
 """The delivery of one job: obtain its row blocks, write, fsync, rename, record, and acknowledge."""
 
 import functools
+import math
 import tempfile
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import CancelledError, wait
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import CancelledError
 from contextlib import closing, contextmanager, nullcontext, suppress
 from typing import NamedTuple, cast
 
 from privmm.chunks.manifests import Matrix
-from privmm.client.batch.budget import JobBudget, get_result_size
+from privmm.client.batch.budget import MAX_HELD_JOB_COUNT, JobBudget, get_result_size
 from privmm.client.batch.consumer_job import ConsumerJob
 from privmm.client.batch.context import BatchContext
 from privmm.client.batch.detachable_job import DetachableJob
 from privmm.client.batch.matrices import split_variant
 from privmm.client.batch.options import BatchProduct
+from privmm.client.batch.packed_calls import PackedCalls
 from privmm.client.batch.packed_job import PackedJob, PackScores
-from privmm.client.batch.packs import PackedProduct
+from privmm.client.batch.packs import MAX_MODEL_COLUMN_COUNT, PackedProduct
 from privmm.client.batch.plan import Product
 from privmm.client.batch.spool import Spool, create_spool, translate_denied_replacement
 from privmm.client.batch.streamed_job import StreamedJob
-from privmm.client.batch.top_scores import save_top_scores
+from privmm.client.batch.top_scores import get_memory_fraction, save_top_scores
 from privmm.client.formats.locations import LocalLocation
-from privmm.client.formats.parallel import map_in_threads
+from privmm.client.formats.parallel import THREAD_COUNT, map_in_threads
+from privmm.client.formats.source import READ_SIZE_BYTES
 from privmm.client.formats.suffixes import TEXT_SUFFIXES
 from privmm.client.job import Job
-from privmm.client.threads import ThreadPool
 from privmm.client.transport import NotFoundError
 from privmm.errors import InvalidInputError, JobFailedError
 from privmm.protocol.api import JobStatus
@@ -33,7 +35,8 @@ from privmm.tolerance import ToleranceError
 
 _PRODUCT_ERRORS = (JobFailedError, CancelledError, InvalidInputError)
 """They fail one job's products. Any other error ends the batch."""
-_CONSUMER_DELAY_S = 0.02
+_CONSUMER_COPY_COUNT = 4
+"""Of a block that a consumer reads: two of its integers, its scores and their units."""
 _MIN_BUFFER_BYTES = 16 << 20
 
 
@@ -54,6 +57,7 @@ class Deliverer:
         self._client, self._plan, self._ledger = context.client, context.plan, context.ledger
         self._preparer, self._budget, self._record_return = context.preparer, budget, record_return
         self._free_bytes, self._lock = self._plan.options.client_memory // 4, threading.Lock()
+        self._packed_calls = PackedCalls(budget, self._plan.options.client_memory // 8)
 
     def deliver_job(self, product: Product, job: Job) -> dict[Product, Delivery]:
         """Deliver a job that streams or has ended. After an exception the job remains, for a rerun."""
@@ -62,7 +66,7 @@ class Deliverer:
         with create_spool(self._ledger) if is_text else nullcontext(self._write_output) as write_product:
             deliver = functools.partial(self._deliver_product, write_product)
             if isinstance(product, PackedProduct):
-                map_products = map if is_text else map_in_threads if directory else _map_without_limit
+                map_products = map if is_text else self._choose_map(product, job.shape[0])
                 deliveries = self._deliver_pack(product, job, deliver, map_products)
             else:
                 deliveries = [deliver(product, job)]
@@ -76,6 +80,28 @@ class Deliverer:
                 deliveries[successes[0]] = deliveries[successes[0]]._replace(status=status)
         self._client.delete(job)
         return dict(zip(product.unpack(), deliveries, strict=True))
+
+    def get_job_cost(self, product: Product, shape: tuple[int, int]) -> int:
+        """Return its part of MAX_HELD_JOB_COUNT. The ranks of all held jobs must fit their memory together.
+
+        A job that streams cannot wait for memory, because its blocks hold up the other jobs.
+        """
+        max_width = THREAD_COUNT * MAX_MODEL_COLUMN_COUNT if isinstance(product, PackedProduct) else shape[1]
+        fraction = get_memory_fraction((shape[0], min(shape[1], max_width)), self._plan.options)
+        return max(1, math.ceil(MAX_HELD_JOB_COUNT * min(1, fraction)))
+
+    def _choose_map(self, packed: PackedProduct, row_count: int) -> Callable[..., Iterable[Delivery]]:
+        """Return the function that delivers as many of a pack's models at once as fit in memory."""
+        models = packed.weights.models
+
+        def get_call_size(product: Product) -> int:
+            size_bytes = get_result_size((row_count, models[product.weights].column_count))
+            return _CONSUMER_COPY_COUNT * min(size_bytes, READ_SIZE_BYTES)
+
+        if self._plan.options.consumer:
+            return functools.partial(self._packed_calls.map_calls, get_call_size)
+        shape = (row_count, sum(model.column_count for model in models.values()))
+        return map_in_threads if self.get_job_cost(packed, shape) < MAX_HELD_JOB_COUNT else map
 
     def _deliver_pack(
         self,
@@ -124,7 +150,7 @@ class Deliverer:
             location = self._ledger.get_output_location(product)
             with translate_denied_replacement(product), self._reserve_buffer(job) as size_bytes:
                 if plan.options.top_k:
-                    save_top_scores(job, location, as_float, product.names, plan.options.client_memory // 2)
+                    save_top_scores(job, location, as_float, product.names, plan.options)
                 else:
                     job.save(location, as_float=as_float, names=product.names, buffer_size_bytes=size_bytes)
         elif plan.options.consumer is not None:
@@ -150,14 +176,3 @@ class Deliverer:
         finally:
             with self._lock:
                 self._free_bytes += size_bytes
-
-
-def _map_without_limit(deliver: Callable[[Product], Delivery], products: Sequence[Product]) -> list[Delivery]:
-    """A consumer may wait for another product, so a call that takes long keeps its thread and delays none."""
-    futures = []
-    with ThreadPool(len(products)) as executor:
-        for product in products:
-            futures.append(executor.submit(deliver, product))
-            for future in wait(futures[-1:], _CONSUMER_DELAY_S).done:
-                future.result()
-    return [future.result() for future in futures]

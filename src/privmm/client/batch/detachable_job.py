@@ -144,7 +144,7 @@ class DetachableJob(ConsumerJob):
             return self._get_manifest()
 
     def _read_labels(self, manifest: Manifest) -> Labels:
-        with self._lock, self._record_error():
+        with self._lock:
             return self._get_labels()
 
     def _read_scales(self, manifest: Manifest) -> tuple[Scales, Scales]:

@@ -19,6 +19,7 @@ from privmm.client.batch.local_costs import estimate_local_product
 from privmm.client.batch.packs import open_input, pack_products
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.core import CoreClient
+from privmm.client.matching import get_row_order
 from privmm.client.scoring.factors import iterate_blocks
 from privmm.client.transport import create_path
 from privmm.client.upload import UploadSource
@@ -144,6 +145,7 @@ class _Estimator:
         for product in products:
             try:
                 a, b = (self._describe_input(item, product.features) for item in product.inputs)
+                self._check_labels(product)
                 self._add_job(self._create_problem(product, a, b, use_counts), (a.density, b.density))
             except ClusterUnavailableError:
                 raise
@@ -178,6 +180,12 @@ class _Estimator:
         core_counts = {info.endpoint.host: info.cpu_count for info in coordinators}
         estimate.coordinator_core_count = max(1, sum(core_counts.values()))
         estimate.local_elapsed_s = estimate.local_cpu_s / estimate.coordinator_core_count
+
+    def _check_labels(self, product: Product) -> None:
+        self._context.check_pair(product)
+        if product.unpack() == (product,) and not self._preparer.is_active:  # The submission aligns it.
+            columns, rows = (item.read_axis(self._context.client._connection) for item in product.inputs)
+            get_row_order(columns, rows, self._plan.scoring.match_by_position)
 
     def _describe_input(self, item: Input, features: Input) -> _Description:
         if isinstance(matrix := item.source, Matrix):

@@ -17,6 +17,7 @@ from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem
 from privmm.client.formats.directories import check_directory
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.netcdf_variables import exclude_netcdf4
+from privmm.client.formats.part_names import check_whole_tables
 from privmm.client.formats.provenance import read_declaration
 from privmm.client.formats.source import ReadError, translate_read_errors
 from privmm.client.formats.streams import is_stream
@@ -251,6 +252,8 @@ class InputListing:
         self.inputs: list[tuple[str, Input]] = []
         self.failures: dict[str, str] = {}
         """The cause, for each entry of the directory that may hold data and cannot be scored."""
+        self.rejected_names: list[str] = []
+        """The names of those entries."""
         self.ignored_paths: list[str] = []
         self.directory: Location | None = None
         """None if the inputs were given one by one."""
@@ -297,6 +300,10 @@ class InputListing:
                 self._add_entry(location, output_directory)
             except OSError as error:
                 self.failures[str(location)] = f"Cannot read it: {error}"
+            if str(location) in self.failures:
+                self.rejected_names.append(get_stem(location) if get_suffix(location) else location.name)
+        if self._options.get("long") is not None:
+            check_whole_tables(directory, [item.description for _, item in self.inputs])
         self.inputs.sort(key=lambda entry: entry[0])
         if not self.inputs:
             raise InvalidInputError(

@@ -17,8 +17,15 @@ from typing import NamedTuple
 from privmm.client.batch.change_stamps import create_stamp, read_stamp
 from privmm.client.batch.digests import hash_files
 from privmm.client.batch.inputs import Input, compute_key
-from privmm.client.batch.ledger_store import Entries, LedgerStore, lock_part, read_stores
-from privmm.client.batch.manifests import RunManifest, describe_sides, list_covered_batches, read_manifests
+from privmm.client.batch.ledger_store import Entries, LedgerStore, get_spool_location, lock_part, read_stores
+from privmm.client.batch.manifests import (
+    RunManifest,
+    describe_sides,
+    has_common_inputs,
+    list_covered_batches,
+    list_rejected_pairs,
+    read_manifests,
+)
 from privmm.client.batch.plan import BatchPlan, Product
 from privmm.client.batch.write_lease import WriteLease
 from privmm.client.formats.locations import (
@@ -31,6 +38,7 @@ from privmm.client.formats.locations import (
 from privmm.client.formats.provenance import METADATA_SUFFIX, read_metadata
 from privmm.client.formats.suffixes import TEXT_SUFFIXES
 from privmm.errors import InvalidInputError
+from privmm.protocol.batch_api import have_common_products
 
 
 class OutputRecord(NamedTuple):
@@ -45,6 +53,10 @@ class OutputRecord(NamedTuple):
     stamp: list[int] | None = None
     digest: str | None = None
     """Of the output file's bytes, in hexadecimal. It holds while the file has `stamp`."""
+
+
+def get_name_prefix(ledger_id: str) -> str:
+    return f"batch-{ledger_id}-"
 
 
 def _compute_version(output_key: str | None, status: FileStatus) -> str:
@@ -131,14 +143,15 @@ class Ledger:
         same_ids = [item.batch_id for item in manifests if item.shared_id == plan.shared_id]
         if plan.part_count > 1:
             return same_ids[-1] if same_ids else plan.shared_id
-        if covered_ids := same_ids or list_covered_batches(plan, manifests):
+        related = [item for item in manifests if has_common_inputs(plan, item)]
+        if covered_ids := same_ids or list_covered_batches(plan, related):
             return covered_ids[0]
         return compute_key(self.id, len(manifests))[: len(self.id)] if manifests else self.id
 
     @property
     def name_prefix(self) -> str:
         """Starts the name of each matrix and job that belongs to this ledger alone."""
-        return f"batch-{self.id}-"
+        return get_name_prefix(self.id)
 
     @property
     def spool_directory(self) -> Location:
@@ -167,10 +180,32 @@ class Ledger:
     def read_current_stores(self) -> list[Entries]:
         """Omit the stores that were copied here, and whose parts have not run since."""
         stores = read_stores(self._directory) if self._directory else []
-        return [entries for entries in stores if not _is_copy(self._origin, entries.get("origin"))]
+        return list(filter(self._is_current, stores))
+
+    def list_replaced_runs(self) -> list[RunManifest]:
+        """Return the runs of overlapping parts of another count. The lease shows that they have ended."""
+        part = self._plan.options.part
+        return [
+            item
+            for item in read_manifests(filter(self._is_current, self._all_entries[1:]))
+            if have_common_products(item.part, part)
+        ]
+
+    def _is_current(self, entries: Entries) -> bool:
+        return not _is_copy(self._origin, entries.get("origin"))
+
+    def list_spool_files(self) -> set[Location]:
+        """Return the files in this part's spool, and in those of the runs that it replaces."""
+        if not (self._directory and self.lease):
+            return set()
+        parts = {item.part for item in self.list_replaced_runs()}
+        parts |= set() if self.is_new else {self._plan.options.part}
+        directories = [get_spool_location(self._directory, part) for part in parts]
+        return {file for item in directories if item.is_directory() for file in item.list_children()}
 
     def write_manifest(self, is_committed: bool) -> None:
         """Write it in one file with the remaining records. A run has finished once it is committed."""
+        missing_pairs = [product.names for product in self._plan.products if product not in self.records]
         manifest = RunManifest(
             batch_id=self.batch_id,
             ledger_id=self.id,
@@ -178,7 +213,7 @@ class Ledger:
             part=self._plan.options.part,
             shared_id=self._plan.shared_id,
             sides=describe_sides(self._plan),
-            missing_pairs=[product.names for product in self._plan.products if product not in self.records],
+            missing_pairs=missing_pairs + list_rejected_pairs(self._plan),
             is_committed=is_committed,
         )
         self.verify_lease()

@@ -44,6 +44,10 @@ def get_store_location(directory: Location, part: tuple[int, int]) -> Location:
     return directory / f"{STORE_NAME}{_get_part_suffix(part)}"
 
 
+def get_spool_location(directory: Location, part: tuple[int, int]) -> Location:
+    return get_store_location(directory, part) / _SPOOL_NAME
+
+
 def _list_files(
     directory: Location, suffixes: tuple[str, ...] = (".json", ".sqlite", ".tmp")
 ) -> dict[str, list[Location]]:
@@ -106,7 +110,7 @@ class LedgerStore:
 
     def __init__(self, directory: Location, part: tuple[int, int]) -> None:
         self.location = get_store_location(directory, part)
-        self.spool_directory = self.location / _SPOOL_NAME
+        self.spool_directory = get_spool_location(directory, part)
         suffix = _get_part_suffix(part)
         self._files, self.entries = _read_store(directory, suffix, _list_files(directory).get(suffix, []))
         numbers = [int(match[0]) for file in self._files if (match := re.match("[0-9]+", file.name))]

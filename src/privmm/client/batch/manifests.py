@@ -35,9 +35,24 @@ class RunManifest(msgspec.Struct, frozen=True, kw_only=True):
 
 def describe_sides(plan: BatchPlan) -> list[InputSide]:
     return [
-        InputSide(str(item.directory.resolve()) if item.directory else None, frozenset(dict(item.inputs)))
+        InputSide(
+            str(item.directory.resolve()) if item.directory else None,
+            frozenset([*dict(item.inputs), *item.rejected_names]),
+        )
         for item in plan.listings
     ]
+
+
+def list_rejected_pairs(plan: BatchPlan) -> list[tuple[str, str]]:
+    """Return the products that the entries which are no matrix would have had."""
+    (features, weights), (all_features, all_weights) = plan.listings, describe_sides(plan)
+    pairs = itertools.product(features.rejected_names, all_weights.names)
+    return sorted({*pairs, *itertools.product(all_features.names, weights.rejected_names)})
+
+
+def has_common_inputs(plan: BatchPlan, manifest: RunManifest) -> bool:
+    sides = zip(describe_sides(plan), manifest.sides, strict=True)
+    return all(current.names & earlier.names for current, earlier in sides)
 
 
 def read_manifests(stores: Iterable[Entries]) -> list[RunManifest]:
@@ -53,6 +68,7 @@ def read_manifests(stores: Iterable[Entries]) -> list[RunManifest]:
 def list_covered_batches(plan: BatchPlan, manifests: Sequence[RunManifest]) -> list[str]:
     """Return the IDs of the batches of which `plan` has every missing product whose inputs still exist."""
     planned_pairs = {product.names for product in (*plan.products, *plan.other_products)}
+    planned_pairs.update(list_rejected_pairs(plan))  # This run reports them again.
     sides, manifests_by_batch = describe_sides(plan), dict[str, list[RunManifest]]()
     for manifest in manifests:
         manifests_by_batch.setdefault(manifest.batch_id, []).append(manifest)

@@ -4,14 +4,15 @@ import contextlib
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import AbstractContextManager
 
+from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import choose_result_limit, get_free_bytes, get_result_size
 from privmm.client.batch.context import BatchContext
 from privmm.client.batch.delivery import Delivery
 from privmm.client.batch.joint_upload import JointMatrices
-from privmm.client.batch.ledger import Ledger, open_ledger
+from privmm.client.batch.ledger import Ledger, get_name_prefix, open_ledger
 from privmm.client.batch.local_costs import measure_blas_speed
 from privmm.client.batch.manifests import read_manifests
 from privmm.client.batch.matrices import BatchMatrices, get_stored_size
@@ -27,6 +28,7 @@ from privmm.client.batch.write_lease import ConcurrentRunError, TakeoverError
 from privmm.client.core import CoreClient
 from privmm.client.formats import OUTPUT_SUFFIXES
 from privmm.client.formats.parallel import map_in_threads
+from privmm.client.job import Job
 from privmm.client.threads import ThreadPool
 from privmm.client.transport import NotFoundError, create_path
 from privmm.errors import ClusterUnavailableError, PrivmmError, classify_error
@@ -56,6 +58,17 @@ def run_batch(plan: BatchPlan, connect: Connector, is_cluster_temporary: bool = 
     summary.elapsed_s = time.monotonic() - started_at
     summary.client_cpu_s = time.process_time() - initial_cpu_s
     return summary
+
+
+def _list_cluster_data(client: CoreClient, ledger_ids: Collection[str]) -> list[Job | Matrix]:
+    if not (prefixes := tuple(map(get_name_prefix, ledger_ids))):
+        return []
+    jobs = [job for job in client.list_jobs() if job.id.startswith(prefixes)]
+    return [*jobs, *(matrix for matrix in client.list_matrices() if matrix.name.startswith(prefixes))]
+
+
+def _get_path(item: Job | Matrix) -> str:
+    return create_path("jobs" if isinstance(item, Job) else "matrices", item.id)
 
 
 class _Run:
@@ -134,6 +147,8 @@ class _Run:
             self._report_progress("")
             reporter.abort_run = own_client.close
             ledger.abort_unclaimed_writes(self.missing)
+            for item in _list_cluster_data(client, {run.ledger_id for run in ledger.list_replaced_runs()}):
+                client.delete(item)
             # Only the holder of the lease may delete from the spool.
             spooled = recover_spooled_products(ledger, self.missing)
             for product, spool in spooled.items():
@@ -217,11 +232,8 @@ class _Run:
         except BaseException as error:
             if not (self._plan.is_resumable or isinstance(error, ClusterUnavailableError)):
                 with contextlib.suppress(PrivmmError):
-                    names = [("jobs", job.id) for job in client.list_jobs()]
-                    names += [("matrices", matrix.name) for matrix in client.list_matrices()]
-                    prefix = self._ledger.name_prefix
                     client._connection.try_delete(
-                        [create_path(*name) for name in names if name[1].startswith(prefix)]
+                        [_get_path(item) for item in _list_cluster_data(client, [self._ledger.id])]
                     )
             raise
 

@@ -149,19 +149,15 @@ class BatchRunner:
         for product in products if found_jobs else ():
             with suppress(InvalidInputError):  # The product is then treated as new, and fails as such.
                 if (job := found_jobs.get(self._get_job_id(product))) and _can_deliver(job.info):
-                    self._check_pair(product)
+                    self._context.check_pair(product)
                     variant = self._preparer.get_variant(product.features)  # Reads before the keys' check.
                     for item in product.inputs:
                         verify_key(item, variant)
-                    jobs[product] = found_jobs.pop(job.id)
-                    self._budget.add_existing()
+                    if self._budget.try_reserve(self._deliverer.get_job_cost(product, job.shape)):
+                        jobs[product] = found_jobs.pop(job.id)
         for job in found_jobs.values():
             self._client.delete(job)
         return jobs
-
-    def _check_pair(self, product: Product) -> None:
-        if not isinstance(product, PackedProduct):  # Its pairs were checked before they were packed.
-            self._context.order_checker.check_pair(*product.inputs)
 
     def _run_group(
         self, index: int, unsubmitted: Sequence[Product], adoption: Future[None], previous: _Turn, turn: _Turn
@@ -178,7 +174,7 @@ class BatchRunner:
                 pending = self._store_inputs(unsubmitted, unpacked, turn.has_uploaded.set)
                 previous.has_submitted.wait()
                 while pending := pending or self._store_unpacked(unpacked):
-                    count = self._budget.reserve(len(pending))
+                    count = self._budget.reserve(map(self._get_cost, pending[:MAX_HELD_JOB_COUNT]))
                     for _, members in itertools.groupby(pending[:count], self._get_result_bits):
                         collections += map(
                             self._start_collection, self._submit_products(list(members), unpacked)
@@ -212,13 +208,13 @@ class BatchRunner:
 
         def check_inputs(product: Product) -> None:
             if (columns := product.features.axis) and columns.unproven:
-                self._check_pair(product)  # A misread header explains any other error.
+                self._context.check_pair(product)  # A misread header explains any other error.
             for slot in self._slots[product]:
                 if error := matrices.get_error(slot):
                     if error.kind is FailureKind.DIFFERENT_NAMES:
-                        self._check_pair(product)  # It also knows the cohort's keys.
+                        self._context.check_pair(product)  # It also knows the cohort's keys.
                     raise error.reword(str(error))
-            self._check_pair(product)
+            self._context.check_pair(product)
 
         products = self._select_valid(products, find_slots)
         pairs = [self._slots[product] for product in products]
@@ -256,6 +252,10 @@ class BatchRunner:
     def _get_pair(self, product: Product) -> tuple[Matrix, Matrix]:
         features, weights = self._slots[product]
         return self._matrices.get_matrix(features), self._matrices.get_matrix(weights)
+
+    def _get_cost(self, product: Product) -> int:
+        features, weights = self._get_pair(product)
+        return self._deliverer.get_job_cost(product, (features.shape[0], weights.shape[1]))
 
     def _get_result_bits(self, product: Product) -> int | None:
         return self._preparer.mode.get_result_bits(*product.inputs, self._get_pair(product)[0].shape[1])
@@ -295,7 +295,7 @@ class BatchRunner:
                     unpacked += products[0].products
                 else:
                     self._report_delivery(products[0], Delivery(None, error))
-                self._budget.release()
+                self._budget.release(self._get_cost(products[0]))
                 return
             jobs = None
         if jobs is None:
@@ -364,5 +364,5 @@ class BatchRunner:
                     max_count = max(2, self._plan.options.client_memory // _MEMORY_PER_WRITER_BYTES)
                     self._client._connection.run(self._stream.admit_job(job.info.run_id, max_count))
                 deliver_job(job)
-        self._budget.release()
+        self._budget.release(self._deliverer.get_job_cost(product, job.shape))
         self._client._connection.schedule(self._stream.forget_job, job.info.run_id)

@@ -117,9 +117,7 @@ def create_spool(ledger: Ledger) -> Iterator[Callable[[Product, Job], Spool]]:
 
 def recover_spooled_products(ledger: Ledger, products: Sequence[Product]) -> dict[Product, Spool]:
     """Return those of `products` that an earlier run has spooled, and delete all other files of the spool."""
-    if ledger.is_new or ledger.lease is None or not ledger.spool_directory.is_directory():
-        return {}
-    files, spools = set(ledger.spool_directory.list_children()), dict[Product, Spool]()
+    files, spools = ledger.list_spool_files(), dict[Product, Spool]()
     missing = {_get_key(product): product for product in products} if files else {}
     for spool in [Spool(ledger, location.name.removesuffix(".json")) for location in files]:
         if {spool.values_file, spool.index_file} <= files:
@@ -127,7 +125,7 @@ def recover_spooled_products(ledger: Ledger, products: Sequence[Product]) -> dic
             spool.index.products = {key: item for key, item in spool.index.products.items() if key in missing}
             spools |= {missing.pop(key): spool for key in spool.index.products}
     for location in files.difference(*((item.values_file, item.index_file) for item in spools.values())):
-        with suppress(PermissionError):
+        with suppress(PermissionError, FileNotFoundError):  # Another part may replace the same run.
             location.delete_file()
     return spools
 

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from privmm.client.batch.options import BatchOptions
 from privmm.client.formats import Location
 from privmm.client.formats.provenance import Provenance
 from privmm.client.job import Job
@@ -23,6 +24,11 @@ class TopScores(NamedTuple):
 
     scores: NDArray[Any]
     rows: Indexes
+
+
+def get_memory_fraction(shape: tuple[int, int], options: BatchOptions) -> float:
+    """Return what the ranks of a product take of the half of `client_memory` that all products share."""
+    return _BYTES_PER_RANK * min(options.top_k or 0, shape[0]) * shape[1] / (options.client_memory / 2)
 
 
 def select_top_scores(
@@ -75,13 +81,13 @@ def _keep_highest(candidates: NDArray[Any], rows: Indexes, row_offset: int) -> N
 
 
 def save_top_scores(
-    job: Job, location: Location, as_float: bool, names: tuple[str, str], max_memory_bytes: int
+    job: Job, location: Location, as_float: bool, names: tuple[str, str], options: BatchOptions
 ) -> None:
     """The ranks are those of the scores before the link and the dtype, which can make unequal ones equal."""
     from privmm.client.formats.table_writers import write_ranking
 
-    labels, count, dtype = job.get_labels(), job.output_options.top_k or 0, float if as_float else np.int64
-    if _BYTES_PER_RANK * min(count, job.shape[0]) * job.shape[1] > max_memory_bytes:
+    labels, count, dtype = job.get_labels(), options.top_k or 0, float if as_float else np.int64
+    if get_memory_fraction(job.shape, options) > 1:
         raise InvalidInputError(
             f"top_k={count} of {job.shape[1]} columns does not fit client_memory: raise that, or lower top_k"
         )

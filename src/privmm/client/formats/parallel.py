@@ -13,7 +13,7 @@ from privmm.client.threads import ThreadPool
 
 _Input = TypeVar("_Input")
 _Output = TypeVar("_Output")
-_THREAD_COUNT = min(4, os.cpu_count() or 1)
+THREAD_COUNT = min(4, os.cpu_count() or 1)
 
 
 def map_in_threads(function: Callable[[_Input], _Output], items: Iterable[_Input]) -> Generator[_Output]:
@@ -23,10 +23,10 @@ def map_in_threads(function: Callable[[_Input], _Output], items: Iterable[_Input
         yield from map(function, first_items)
         return
     futures: deque[Future[_Output]] = deque()
-    with ThreadPool(_THREAD_COUNT, "privmm-format") as executor:
+    with ThreadPool(THREAD_COUNT, "privmm-format") as executor:
         for item in itertools.chain(first_items, items):
             futures.append(executor.submit(function, item))
-            if len(futures) > _THREAD_COUNT:
+            if len(futures) > THREAD_COUNT:
                 yield futures.popleft().result()
         while futures:
             yield futures.popleft().result()

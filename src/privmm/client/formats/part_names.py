@@ -16,6 +16,8 @@ SPARK_PART_PATTERN = re.compile(
 )
 """The separator is a dot if the write has partition keys."""
 _NUMBERED_PART_PATTERN = re.compile(r"(part[.-])([0-9]{1,9})(\.[a-z].*)")
+_WRITER_NAME_PATTERN = re.compile(rf"(part[.-]|data_)[0-9]+\b.*|([0-9a-f]{{32}}|{UUID})-[0-9]+\..*")
+"""The default names of Spark, Dask, Arrow and DuckDB."""
 _MIN_YEAR = 1900
 
 
@@ -25,6 +27,15 @@ def _match_series(names: Collection[str]) -> list[re.Match[str]]:
     are_padded = [match[2] != str(int(match[2])) for match in matches]
     max_start = 1 if any(are_padded) else _MIN_YEAR - 1  # Later numbers may be months, days or years.
     return matches if not all(are_padded) and min(int(match[2]) for match in matches) <= max_start else []
+
+
+def check_whole_tables(directory: Location, names: list[str]) -> None:
+    """Refuse the parts of a long table as inputs of their own. Each may have some of an ID's cells."""
+    if len(part_names := list(filter(_WRITER_NAME_PATTERN.fullmatch, names))) > 1:
+        raise InvalidInputError(
+            f"{directory} holds the parts of one long table, such as {min(part_names)!r}, and each would "
+            "give a part of a score. Pass the directory above it, or rename files that are separate tables."
+        )
 
 
 def check_single_series(directory: Location, names: list[str]) -> None:

@@ -53,7 +53,7 @@ class Factor:
         self.axis: Axis | None = None
         """The matched axis, once a read has seen all of it."""
         self.refusals = Refusals()
-        """Those of the latest complete pass."""
+        """Those of the latest complete pass, or before it, those that the header shows."""
         self.read_error: InvalidInputError | None = None
         """Once set, every read fails with it."""
         self.is_cancelled = False
@@ -166,6 +166,8 @@ class Factor:
             opened.close()
             raise
         self._column_count = opened.column_count
+        if "row IDs" not in self._first_observations:
+            self.refusals = opened.refusals
         if self.side == "features":
             self.axis = self.axis or opened.get_feature_axis()
         elif opened.row_ids is None and not opened.has_default_index:

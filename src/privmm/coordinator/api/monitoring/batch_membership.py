@@ -92,7 +92,8 @@ def is_outdated(other: BatchPartRecord, previous: BatchPartRecord | None, report
     """Return whether the run that sends its first `report` has other inputs for `other`, or lost its outputs.
 
     With an explicit `batch_id`, the machines' copies may differ in their bytes. So the inputs count as other
-    only if they have changed since `previous`, this part's last run, which was then still current.
+    only if their names or options differ, or if they have changed since `previous`, this part's last run,
+    which was then still current.
     """
 
     def get_input_key(identity: PartIdentity | None) -> tuple[str, str] | None:
@@ -104,6 +105,7 @@ def is_outdated(other: BatchPartRecord, previous: BatchPartRecord | None, report
     has_changed = (
         previous is not None and not previous.is_outdated and get_input_key(previous.identity) != key
     )
-    are_keys_comparable = report.is_joining or has_changed or other.is_outdated
+    has_other_names = other.identity is not None and other.identity.shared_id != identity.shared_id
+    are_keys_comparable = report.is_joining or has_changed or other.is_outdated or has_other_names
     has_other_inputs = are_keys_comparable and key != get_input_key(other.identity)
     return has_other_inputs or other.progress.run_id in identity.lost_run_ids
