@@ -167,3 +167,15 @@ def test_read_error_fails_the_product_whichever_read_has_it(client, failed_call_
         assert "planted failure" in summary.failures["a__m.npy"] and summary.is_retryable
     else:
         assert np.load("scores/a__m.npy").item() == pytest.approx(1.5)
+
+
+def test_upload_that_rounds_runs_its_query_once(client):
+    class DecimalRelation:
+        query_count = 0
+
+        def __arrow_c_stream__(self, requested_schema=None):
+            self.query_count += 1
+            return pa.table({"x": [0.1]}).__arrow_c_stream__(requested_schema)
+
+    client.upload(relation := DecimalRelation(), fractional_bits=8)
+    assert relation.query_count == 1

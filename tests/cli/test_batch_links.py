@@ -11,6 +11,7 @@ import numpy as np
 import pandas as pd
 import pyarrow.parquet as pq
 import pytest
+import xarray as xr
 from sklearn.discriminant_analysis import LinearDiscriminantAnalysis
 from sklearn.linear_model import LogisticRegression, Ridge, SGDClassifier
 from sklearn.multiclass import OneVsRestClassifier
@@ -287,3 +288,14 @@ def test_link_refuses_a_multinomial_model_that_has_lost_its_mark(client):
     multinomial = export_weights(fit_model(LogisticRegression(), SIGNALS.argmax(axis=1)), "class")
     table = pd.concat([multinomial, WEIGHTS["risk"]], axis=1)
     assert client.run_batch({"a": COHORT}, {"m": table}, "scores", **OPTIONS).failures
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("is_uploaded", [False, True])
+@pytest.mark.parametrize("path", ["model.nc", "model.zarr"])
+def test_link_refuses_a_multinomial_model_in_a_container(client, path, is_uploaded):
+    table = export_weights(fit_model(LogisticRegression(), SIGNALS.argmax(axis=1)), "class").drop("intercept")
+    getattr(xr.DataArray(table, name="weights"), "to_zarr" if "zarr" in path else "to_netcdf")(path)
+    model = client.upload(path, fractional_bits=30) if is_uploaded else path
+    summary = client.run_batch({"a": COHORT}, {"m": model}, "scores", link="logistic")
+    assert "link='logistic' is wrong" in summary.failures["a__m.npy"]

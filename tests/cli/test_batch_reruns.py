@@ -10,6 +10,7 @@ from pathlib import Path
 
 import fsspec
 import numpy as np
+import pandas as pd
 import pytest
 
 from privmm import Client, ClusterUnavailableError, InvalidInputError, Job
@@ -258,3 +259,27 @@ def test_rerun_with_complete_outputs_deletes_data_that_has_reappeared(client, mo
     assert client.list_jobs() and client.list_matrices()
     check_scores(client.run_batch("cohorts", "v1", "scores"), OLD_WEIGHTS, 0)
     assert client.list_jobs() == client.list_matrices() == []
+
+
+def test_model_that_lists_another_column_recomputes_no_output_of_a_frame(client):
+    def count_computed(cohort, models):
+        summary = client.run_batch({"a": cohort}, models, "scores", missing_weights="zero", as_float=True)
+        for name, model in models.items():
+            assert np.load(f"scores/a__{name}.npy")[:, 0] == pytest.approx(cohort[model.index] @ model)
+        return summary.computed_count
+
+    cohort = pd.DataFrame({"id": ["p", "q"], "age": [54, 61], "bmi": [22.5, 31], "note": ["x", None]})
+    models = {"m": pd.Series({"age": 2})}
+    assert count_computed(cohort, models) == 1
+    models["n"] = pd.Series({"bmi": 3, "age": 1})
+    assert [count_computed(cohort, models) for _ in range(2)] == [1, 0]
+    assert count_computed(cohort := cohort.assign(bmi=[22.5, 32]), models) == 1
+    assert count_computed(cohort := cohort.assign(age=[55, 61]), models) == 2
+    assert count_computed(cohort.assign(id=["q", "p"]), models) == 2
+
+
+def test_change_that_float64_hides_recomputes_an_output_of_a_frame(client):
+    for value in (2**60, 2**60 + 1):
+        cohorts = {"a": pd.DataFrame({"x": [value], "y": [0]})}
+        client.run_batch(cohorts, {"m": pd.Series({"x": 1})}, "scores", missing_weights="zero")
+        assert np.load("scores/a__m.npy").item() == value

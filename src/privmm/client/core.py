@@ -23,6 +23,7 @@ from privmm.client.arguments import (
 )
 from privmm.client.connection import Connection
 from privmm.client.formats import ReadOptions, open_source, parse_location
+from privmm.client.formats.streams import SpooledStream, is_stream
 from privmm.client.formats.values import FloatConverter
 from privmm.client.job import Job
 from privmm.client.operations import ClusterOperations
@@ -181,6 +182,7 @@ class CoreClient(ClusterOperations):
         ttl_s = None if ttl_s is None else check_duration("ttl_s", ttl_s)
         if isinstance(source, str | os.PathLike):  # Both passes must read the same HTTP response.
             source = parse_location(source)
+        source = SpooledStream(source) if is_stream(source) else source
 
         def read_floats() -> NDArray[Any]:
             with open_source(source, converter=FloatConverter(), **options) as floats:

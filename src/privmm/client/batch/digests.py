@@ -2,7 +2,9 @@
 
 import contextlib
 from collections.abc import Mapping
+from typing import NamedTuple
 
+import numpy as np
 import xxhash
 
 from privmm.client.formats import FileStatus, Location
@@ -15,6 +17,15 @@ from privmm.errors import InvalidInputError
 from privmm.protocol.api import MatrixSizeError
 
 _READ_SIZE_BYTES = 1 << 20
+_MAX_EXACT_INTEGER = 2.0**53
+
+
+class ColumnDigests(NamedTuple):
+    labels: bytes
+    refusals: bytes
+    """They depend on the models."""
+    columns: dict[str, bytes]
+    """By name, for the columns that a model lists."""
 
 
 def hash_files(files: Mapping[str, FileStatus]) -> bytes:
@@ -63,6 +74,38 @@ def hash_matrix(factor: Factor) -> tuple[object, ...] | None:
         except InvalidInputError:
             continue
     return None
+
+
+def hash_columns(factor: Factor) -> ColumnDigests | None:
+    """Describe features whose unlisted columns are read as 0, with digests that depend on no model.
+
+    Return None if they are invalid or have no names, or if float64 may hide a change of their integers.
+    """
+    try:
+        with factor.open_source(as_float=True) as source:
+            names, used_columns = source.get_feature_axis().labels or (), factor.used_columns or ()
+            indexes = [index for index, name in enumerate(names) if name in used_columns]
+            if not indexes or len(set(names)) < len(names):
+                return None
+            digests = [xxhash.xxh3_128() for _ in indexes]
+            for block in iterate_blocks(source):
+                columns = np.ascontiguousarray(block.T[indexes])
+                if np.abs(columns).max() >= _MAX_EXACT_INTEGER:
+                    return None
+                for digest, column in zip(digests, columns, strict=True):
+                    digest.update(column.data)
+            if source.max_rounding_error and factor.options["fractional_bits"] is not None:
+                return None
+            labels = ascii([source.row_count, source.row_ids, source.row_id_name, source.column_names])
+    except ReadError:
+        raise
+    except InvalidInputError:
+        return None
+    return ColumnDigests(
+        xxhash.xxh3_128_digest(labels.encode()),
+        xxhash.xxh3_128_digest(ascii([source.has_default_index, source.refusals]).encode()),
+        {names[index]: digest.digest() for index, digest in zip(indexes, digests, strict=True)},
+    )
 
 
 def is_content_in_files(location: Location, files: Mapping[str, FileStatus]) -> bool:

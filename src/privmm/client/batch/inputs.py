@@ -12,7 +12,14 @@ from typing import Any
 
 from privmm.chunks.format import get_item_size
 from privmm.chunks.manifests import Matrix
-from privmm.client.batch.digests import check_size, hash_files, hash_matrix, is_content_in_files
+from privmm.client.batch.digests import (
+    ColumnDigests,
+    check_size,
+    hash_columns,
+    hash_files,
+    hash_matrix,
+    is_content_in_files,
+)
 from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
 from privmm.client.formats.directories import check_directory
 from privmm.client.formats.locations import LocalLocation
@@ -75,6 +82,8 @@ class Input(Factor):
         with contextlib.suppress(Exception):  # The source may be any library's object, or a path.
             self.shape = None if is_stream(source) else tuple(map(int, source.shape))
         self._key: str | None = None
+        self._version: object = None
+        self._keys_by_weights: dict[Input, str] = {}
         self._random_key = compute_key(secrets.token_hex())
 
     @cached_property
@@ -101,7 +110,8 @@ class Input(Factor):
         """
         if self._key is None:  # In Python 3.11, a cached_property would hash one input at a time.
             try:
-                self._key = self._compute_key() or self._random_key
+                self._version = self._get_version()
+                self._key = self._compute_key(self._version) or self._random_key
             except (OSError, MatrixSizeError, ReadError):
                 self._key = self._random_key
         return self._key
@@ -109,6 +119,18 @@ class Input(Factor):
     @property
     def content_key(self) -> str | None:
         return None if self.key == self._random_key else self.key
+
+    def get_key_for(self, weights: "Input") -> str:
+        """Return a key of the features that `weights` use. Unlike `key`, it depends on no other model."""
+        if self.content_key is None or not isinstance(digests := self._version, ColumnDigests):
+            return self.key
+        if weights not in self._keys_by_weights:
+            columns = []
+            with contextlib.suppress(InvalidInputError):
+                columns = list(map(digests.columns.get, weights.read_source_axis().labels or ()))
+            key = self._compute_key((digests.labels, columns)) if any(columns) else None
+            self._keys_by_weights[weights] = key or self.key
+        return self._keys_by_weights[weights]
 
     def load_source(self) -> Any:
         """An error of the caller's function fails only this input's products."""
@@ -124,13 +146,13 @@ class Input(Factor):
         """Raise InvalidInputError unless the input still has the key that it had before its other reads."""
         self.check_unchanged()
         with translate_read_errors(self.description):
-            if self.content_key is not None and self._compute_key() != self.content_key:
+            if self.content_key is not None and self._compute_key(self._get_version()) != self.content_key:
                 raise InvalidInputError(
                     f"{self.description} changed while the batch ran", kind=FailureKind.CHANGED_INPUT
                 )
 
-    def _compute_key(self) -> str | None:
-        if (version := self._get_version()) is None:
+    def _compute_key(self, version: object) -> str | None:
+        if version is None:
             return None
         return compute_key(_READER_VERSION, self.side, version, self._describe_options())
 
@@ -157,7 +179,9 @@ class Input(Factor):
             return self.source.id
         with exclude_netcdf4():  # It looks up an unknown attribute in the file.
             version = getattr(self.source, "privmm_version", None)
-        return ("declared", self.name, version) if isinstance(version, str) else hash_matrix(self)
+        if isinstance(version, str):
+            return "declared", self.name, version
+        return (None if self.used_columns is None else hash_columns(self)) or hash_matrix(self)
 
 
 class TransientInput(Input):

@@ -53,7 +53,10 @@ class Product:
 
     @property
     def output_key(self) -> str:
-        return compute_key(self.job_key, self.scoring.as_float, *self.output_settings)
+        keys = self.features.get_key_for(self.weights), self.weights.key
+        return compute_key(
+            *keys, *self.scoring.list_job_settings(), self.scoring.as_float, *self.output_settings
+        )
 
 
 def count_products_per_job(products: Sequence[Product]) -> float:

@@ -16,7 +16,13 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from privmm.client.formats.datasets import VALUE_ATTRIBUTES
-from privmm.client.formats.names import check_label_count, format_axis_labels, format_label, format_names
+from privmm.client.formats.names import (
+    check_label_count,
+    format_axis_labels,
+    format_label,
+    format_names,
+    is_feature_id_name,
+)
 from privmm.client.formats.options import ReadOptions, ReadSettings
 from privmm.client.formats.source import MatrixReader, ReadError, translate_read_errors
 from privmm.errors import InvalidInputError
@@ -95,6 +101,8 @@ def add_labels(reader: MatrixReader, container: Container, options: ReadSettings
         if isinstance(name, str) and (vector := vectors.find_vector(name))
     }
     reader.vector_names = set(selected_vectors)
+    if is_feature_id_name(name := posixpath.basename(container.coordinate_paths[0] or "")):
+        reader.row_id_name = name  # It may hold the mark of `export_weights`.
     reader.unread_names = dict.fromkeys(map(posixpath.basename, container.vector_lengths), _MEMBER_ROLE)
     used_paths = set(container.coordinate_paths)
     if shape[0] != shape[1]:  # Otherwise the vector of one axis may also label the other.
