@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from privmm.deploy.etcd.database import check_digests, compute_digest
+from privmm.deploy.etcd.database import check_database, compute_digest
 from privmm.metadata.checksums import CorruptRecordError, encode_record
 from privmm.metadata.etcd.gateway import EtcdGateway, Reply
 from privmm.metadata.records import RevocationRecord
@@ -56,7 +56,7 @@ def data_directories(tmp_path_factory):
 def compare_databases(own_directory, *peer_directories):
     revision = compute_digest(own_directory).revision
     peer_digests = [compute_digest(directory, revision) for directory in peer_directories]
-    check_digests([(compute_digest(own_directory, digest.revision), digest) for digest in peer_digests])
+    check_database(own_directory, peer_digests)
 
 
 def test_intact_databases_of_any_age_agree(data_directories):

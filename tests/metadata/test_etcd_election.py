@@ -3,6 +3,7 @@
 import asyncio
 import threading
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -46,6 +47,7 @@ class Elections:
         monkeypatch.setattr(recovery, "DEFERRAL_S", 1.0)
         monkeypatch.setattr(recovery, "commit_log", lambda _: None)
         monkeypatch.setattr(recovery, "read_cluster_id", lambda path: self._cluster_ids[path.parent.name])
+        monkeypatch.setattr(StartElection, "_check_database", AsyncMock())
         monkeypatch.setattr(MemberDirectory, "find_best_log", find_best_log)
 
     def start_election(self, index, position, cluster_id=1, listed_indexes=(0, 1, 2), gateway=None):

@@ -4,6 +4,8 @@ The file is a bbolt B+tree. Its bucket `key` has one row for each write that is 
 write's revision. Two members that applied the same log hold the same records at any revision that both have.
 """
 
+import functools
+import operator
 import os
 import struct
 from collections.abc import Iterator, Sequence
@@ -13,9 +15,12 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
+from privmm.deploy.etcd.directory import DATABASE_PATH
 from privmm.deploy.etcd.log import parse_fields
 from privmm.metadata.checksums import CorruptRecordError, has_checksum, verify_record
-from privmm.metadata.etcd.gateway import decode_key
+from privmm.metadata.etcd.gateway import KeyValue, decode_key
+from privmm.metadata.etcd.history import HISTORY_PREFIX
+from privmm.metadata.etcd.lost_writes import find_newer_key
 
 _PAGE_HEADER = struct.Struct("=QHHI")
 """Page ID, type, element count, and count of overflow pages."""
@@ -37,12 +42,13 @@ class DatabaseDigest(msgspec.Struct, frozen=True, kw_only=True):
     applied_index: int
     """Of the last log entry that the database includes."""
     compacted_revision: int
-    last_revision: int
     revision: int
     """The remaining fields describe the records at this revision, unless it is compacted."""
     record_hash: int
     revision_sum: int
     """Over the records that have a checksum. It falls if a record, or its latest write, is hidden."""
+    history: list[KeyValue]
+    """The history keys, which count every transaction."""
 
 
 class _Tree(NamedTuple):
@@ -94,7 +100,7 @@ def compute_digest(data_directory: Path, max_revision: int | None = None) -> Dat
 
     Return None for a file without a valid header of the known format, which etcd checks itself.
     """
-    path = data_directory / "member" / "snap" / "db"
+    path = data_directory / DATABASE_PATH
     try:
         with path.open("rb") as file:
             if (root := _find_root(file.fileno())) is None:
@@ -107,22 +113,37 @@ def compute_digest(data_directory: Path, max_revision: int | None = None) -> Dat
         raise CorruptRecordError(f"the etcd database {path} is corrupt: {error!r}") from error
 
 
-def check_digests(pairs: Sequence[tuple[DatabaseDigest, DatabaseDigest]]) -> None:
-    """Raise CorruptRecordError if the peers show that this member's database is the damaged one.
+def hash_record(key: bytes, value: bytes, revision: int) -> int:
+    """A digest's `record_hash` is the exclusive or of its records' hashes."""
+    return xxhash.xxh3_64_intdigest(key + value, revision)
 
-    Each pair holds this member's digest and one peer's, at the same revision of the same log.
+
+def check_database(data_directory: Path, peer_digests: Sequence[DatabaseDigest]) -> None:
+    """Raise CorruptRecordError if this database is inconsistent, or its peers show that it is damaged.
+
+    Each peer has replayed a prefix of the log that this database has replayed.
     """
-    for own, peer in pairs:
-        is_behind = peer.compacted_revision <= own.last_revision < peer.last_revision
-        if is_behind and own.applied_index >= peer.applied_index:
-            raise CorruptRecordError(f"the etcd database lacks the revisions after {own.last_revision}")
-    pairs = [pair for pair in pairs if all(item.compacted_revision <= item.revision for item in pair)]
+    if (latest := compute_digest(data_directory)) is None:
+        return
+    own_digests = {}
+    for revision in {peer.revision for peer in peer_digests}:
+        earlier = compute_digest(data_directory, revision) if revision < latest.revision else None
+        own_digests[revision] = earlier or latest
+    pairs = [(own_digests[peer.revision], peer) for peer in peer_digests]
+    pairs = [(own, peer) for own, peer in pairs if own.compacted_revision <= own.revision]
     confirmed_revision = max(
         (own.revision for own, peer in pairs if own.record_hash == peer.record_hash), default=0
     )
-    mismatches = [(own, peer) for own, peer in pairs if own.revision > confirmed_revision]
+    for peer in peer_digests:
+        if peer.revision > confirmed_revision and (key := find_newer_key(peer.history, latest.history)):
+            raise CorruptRecordError(f"the etcd database lacks a peer's write of {decode_key(key)!r}")
+    mismatches = [
+        (own, peer)
+        for own, peer in pairs
+        if peer.revision > confirmed_revision and own.record_hash != peer.record_hash
+    ]
     for own, peer in mismatches:
-        if len(mismatches) > 1 or own.revision_sum < peer.revision_sum:
+        if len(mismatches) > 1 or (own.history == peer.history and own.revision_sum < peer.revision_sum):
             raise CorruptRecordError(f"the etcd database differs from its peers' at revision {own.revision}")
 
 
@@ -147,6 +168,7 @@ def _digest_rows(
     compacted_revision = int.from_bytes(settings.get(b"scheduledCompactRev", b"")[:8])
     records: dict[bytes, tuple[int, int]] = {}
     versions: dict[bytes, int] = {}
+    history: dict[bytes, KeyValue] = {}
     last_revision, last_index = 1, 0  # An empty store has revision 1.
     for name, row in rows:
         revision, _, index = _ROW_NAME.unpack_from(name)
@@ -172,15 +194,17 @@ def _digest_rows(
             if is_deletion:
                 records.pop(key, None)
             else:
-                records[key] = xxhash.xxh3_64_intdigest(key + value, revision), revision * has_checksum(value)
+                records[key] = hash_record(key, value, revision), revision * has_checksum(value)
+                if key.startswith(HISTORY_PREFIX):
+                    history[key] = KeyValue(key, value, revision, versions[key])
     last_revision = max(last_revision, compacted_revision)
     return DatabaseDigest(
         applied_index=int.from_bytes(settings.get(b"consistent_index", b"")),
         compacted_revision=compacted_revision,
-        last_revision=last_revision,
         revision=min(last_revision, max_revision or last_revision),
-        record_hash=sum(record_hash for record_hash, _ in records.values()) % (1 << 63),
+        record_hash=functools.reduce(operator.xor, (record_hash for record_hash, _ in records.values()), 0),
         revision_sum=sum(revision for _, revision in records.values()),
+        history=[history[key] for key in sorted(history) if key in records],
     )
 
 

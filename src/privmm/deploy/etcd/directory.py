@@ -3,7 +3,9 @@
 data-<random>/        one etcd data directory for each join; the last is kept until the next has caught up
 data-<random>/voter   present once that member was promoted
 data-<random>/corrupt present once a record of that member's database has failed its checksum
-foreign-<random>/     a former data directory of another etcd cluster, which only an operator deletes
+foreign-<random>/     a replaced data directory that may hold lost writes, which only an operator deletes
+foreign-previous/     the last replaced data directory that was older than the store's history
+replay-<random>/      a temporary copy of a data directory
 members.json          every member that a recovery must wait for
 last-removed          the name of the last retired member that this one has set out to remove
 removed/              present once a retirement has removed this member and deleted its log
@@ -12,6 +14,7 @@ force-recovery        an operator's request to recover without the unreachable m
 """
 
 import contextlib
+import enum
 import logging
 import os
 import secrets
@@ -25,11 +28,13 @@ from typing import Literal
 import msgspec
 
 from privmm.config import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT, CoordinatorConfig, Endpoint
-from privmm.deploy.etcd.log import LogPosition, read_cluster_id, read_log
+from privmm.deploy.etcd.log import LogPosition, LogSummary, read_log
 from privmm.errors import ClusterUnavailableError, PrivmmError
 from privmm.metadata.etcd.gateway import Member, format_url
 from privmm.private_files import synchronize_directory, write_private_file
 
+DATABASE_PATH = Path("member/snap/db")
+REPLAY_PREFIX = "replay-"
 REQUIRED_FREE_BYTES = 144 << 20
 """etcd preallocates two log files of 64 MB. A joining member also needs two copies of the database."""
 RESERVE_MARGIN_BYTES = 16 << 20
@@ -43,6 +48,15 @@ UNREADABLE_POSITION = LogPosition(0, 2)
 """Above an empty disk, so that a damaged cluster is never mistaken for a new one, and below any log."""
 
 logger = logging.getLogger(__name__)
+
+
+class Inclusion(enum.Enum):
+    """What a majority of the voters is shown to hold of a data directory."""
+
+    RECORDS = "the store held the same records at the directory's last revision"
+    TRANSACTIONS = "the store has applied the directory's transactions, and has compacted its last revision"
+    UNKNOWN = "the directory is damaged, or its records differ from the store's"
+    LOST_WRITE = "the directory holds a transaction that the store lacks"
 
 
 class RecoveryRequest(msgspec.Struct, frozen=True):
@@ -73,6 +87,12 @@ def get_peer_url(endpoint: Endpoint) -> str:
     return format_url(endpoint.host, endpoint.etcd_peer_port)
 
 
+def list_database_files(data_directory: Path) -> set[tuple[int, int]]:
+    """Return the size and modification time of the database, and of any snapshot that is being received."""
+    statuses = map(Path.stat, (data_directory / DATABASE_PATH.parent).glob("*"))
+    return {(status.st_size, status.st_mtime_ns) for status in statuses}
+
+
 class MemberDirectory:
     """Methods that use the disk block, so an event loop calls them in a thread."""
 
@@ -82,6 +102,7 @@ class MemberDirectory:
         self._force_request_path = self.path / "force-recovery"
         self._reserve_path = self.path / "reserve"
         self._removed_path = self.path / "removed"
+        self._previous_path = self.path / "foreign-previous"
         self._name = config.name
         configured_urls = {name: get_client_url(endpoint) for name, endpoint in members.items()}
         try:
@@ -130,33 +151,50 @@ class MemberDirectory:
             _write_durably(self._member_list_path, msgspec.json.encode(member_list))
             self._saved_list = member_list
 
-    def find_best_log(self) -> tuple[LogPosition, Path | None]:
-        """Return the most advanced log of a voter. A learner's log took part in no acknowledgement."""
-        initial_position = REMOVED_POSITION if self._removed_path.exists() else LogPosition()
-        best: tuple[LogPosition, Path | None] = (initial_position, None)
+    def read_voter_logs(self) -> dict[Path, LogSummary | None]:
+        """Return each voter's log, or None if it is unreadable. A learner's has acknowledged no write."""
+        logs: dict[Path, LogSummary | None] = {}
         for path in self.path.glob("data-*"):
-            was_promoted = (path / "voter").exists()
-            position = UNREADABLE_POSITION if was_promoted else LogPosition()
-            usable_path = None
+            log = None
             try:
                 if (path / "corrupt").exists():
                     raise PrivmmError(f"the etcd database in {path} is corrupt")
                 if not os.access(path, os.W_OK):
                     raise PrivmmError(f"{path} is read-only, so its etcd log cannot lead a recovery")
-                summary = read_log(path)
-                is_voter = was_promoted if summary.is_voter is None else summary.is_voter
-                if is_voter and summary.position > position:
-                    position, usable_path = summary.position, path
+                log = read_log(path)
             except (OSError, PrivmmError) as error:
                 logger.warning("etcd_log_unreadable", extra={"error": str(error)})
-            if position > best[0]:
-                best = (position, usable_path)
-        return best
+            # The file `voter` follows the promotion, so without it only the log shows a learner.
+            if (path / "voter").exists() or (log.is_voter if log else any(path.glob("member/wal/*.wal"))):
+                logs[path] = log
+        return logs
+
+    def find_best_log(self) -> tuple[LogPosition, Path | None]:
+        """Return the most advanced log of a voter."""
+        initial_position = REMOVED_POSITION if self._removed_path.exists() else LogPosition()
+        candidates: list[tuple[LogPosition, Path | None]] = [(initial_position, None)]
+        for path, log in self.read_voter_logs().items():
+            candidates.append((UNREADABLE_POSITION, None))
+            if log and log.is_voter is not False:
+                candidates.append((log.position, path))
+        return max(candidates, key=lambda candidate: candidate[0])
+
+    def delete_unused_files(self) -> dict[Path, LogSummary | None]:
+        """Delete what a killed start has left, while no etcd runs. Return the logs that remain."""
+        logs = self.read_voter_logs()
+        for path in {*self.path.glob("data-*"), *self.path.glob(f"{REPLAY_PREFIX}*")} - logs.keys():
+            shutil.rmtree(path, ignore_errors=True)
+        for path in self.path.glob("data-*/member/wal/*.tmp"):  # etcd's next log file, which is empty.
+            path.unlink()
+        return logs
 
     def create_data_directory(self) -> Path:
         self.path.mkdir(mode=0o700, exist_ok=True)
         self.release_reserve()
-        free_bytes, required_bytes = shutil.disk_usage(self.path).free, self._compute_required_bytes()
+        required_bytes = self._compute_required_bytes()
+        if shutil.disk_usage(self.path).free < required_bytes:
+            shutil.rmtree(self._previous_path, ignore_errors=True)
+        free_bytes = shutil.disk_usage(self.path).free
         if free_bytes < required_bytes:
             raise ClusterUnavailableError(
                 f"the disk of {self.path} is full: {free_bytes} bytes are free, "
@@ -182,7 +220,7 @@ class MemberDirectory:
         self._reserve_path.unlink(missing_ok=True)
 
     def _compute_required_bytes(self) -> int:
-        sizes = (path.stat().st_size for path in self.path.glob("data-*/member/snap/db"))
+        sizes = (path.stat().st_size for path in self.path.glob(f"data-*/{DATABASE_PATH}"))
         return REQUIRED_FREE_BYTES + 2 * max(sizes, default=0)
 
     def record_removal(self, name: str) -> None:
@@ -196,7 +234,6 @@ class MemberDirectory:
     def mark_removed(self) -> None:
         self._removed_path.mkdir(parents=True, exist_ok=True)  # A new file would fail a concurrent erasure.
         synchronize_directory(self.path)
-        self.delete_data_directories(None)
 
     def has_voted(self) -> bool:
         return any(self.path.glob("data-*/voter"))
@@ -208,14 +245,20 @@ class MemberDirectory:
         _write_durably(data_directory / "voter", b"")
         shutil.rmtree(self._removed_path, ignore_errors=True)
 
-    def delete_data_directories(self, kept_path: Path | None) -> None:
-        """`kept_path` supersedes only the logs of its own cluster."""
-        for path in set(self.path.glob("data-*")) - {kept_path}:
-            if kept_path and read_cluster_id(path) not in (0, read_cluster_id(kept_path)):
-                new_path = path.rename(path.with_name(path.name.replace("data-", "foreign-")))
-                logger.warning("foreign_etcd_log_preserved", extra={"path": str(new_path)})
+    def remove_replaced_directories(self, inclusions: Mapping[Path, Inclusion]) -> None:
+        """Only this method deletes a voter's log. Call it once the store no longer needs their votes."""
+        for path, inclusion in inclusions.items():
+            if inclusion is Inclusion.RECORDS:
+                # A partly deleted directory must not count as a voter's.
+                shutil.rmtree(path.rename(path.with_name(REPLAY_PREFIX + path.name)))
+            elif inclusion is Inclusion.TRANSACTIONS:
+                shutil.rmtree(self._previous_path, ignore_errors=True)
+                path.rename(self._previous_path)
             else:
-                shutil.rmtree(path)
+                new_path = path.rename(path.with_name(path.name.replace("data-", "foreign-")))
+                logger.error(
+                    "foreign_etcd_log_preserved", extra={"path": str(new_path), "cause": inclusion.value}
+                )
 
     def mark_corrupt(self, data_directory: Path) -> None:
         _write_durably(data_directory / "corrupt", b"")

@@ -97,7 +97,10 @@ def commit_log(data_directory: Path) -> None:
     The record also raises the term above that of any log which this recovery abandons, so such a log loses
     every later comparison. The time in microseconds orders two recoveries that share no member.
     """
-    summary = read_log(data_directory)
+    append_commit_record(read_log(data_directory))
+
+
+def append_commit_record(summary: LogSummary) -> None:
     term, entry_index = summary.position
     new_term = max(max(term, summary.term) + _MIN_TERM_INCREMENT, time.time_ns() // 1000)
     state = _encode_integer_fields(new_term, 0, entry_index)

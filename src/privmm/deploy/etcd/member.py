@@ -6,11 +6,18 @@ import logging
 import secrets
 import shutil
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 
 from privmm.config import CoordinatorConfig, EtcdConfig
-from privmm.deploy.etcd.directory import MemberDirectory, get_client_url, get_peer_url
+from privmm.deploy.etcd.directory import (
+    Inclusion,
+    MemberDirectory,
+    get_client_url,
+    get_peer_url,
+    list_database_files,
+)
+from privmm.deploy.etcd.log import LogSummary
 from privmm.deploy.etcd.process import EtcdProcess, run_etcd
 from privmm.deploy.etcd.quota import reclaim_space
 from privmm.deploy.etcd.reconfiguration import LOCK_KEY, Reconfigurator
@@ -24,7 +31,8 @@ from privmm.deploy.etcd.recovery import (
     load_revoked_names,
     poll_peers,
 )
-from privmm.deploy.etcd.verification import verify_copy, verify_database
+from privmm.deploy.etcd.replay import ReplayError
+from privmm.deploy.etcd.verification import compare_directory, verify_copy, verify_database
 from privmm.deploy.etcd.versions import check_external_versions, find_etcd
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.checksums import CorruptRecordError
@@ -38,6 +46,12 @@ from privmm.runtime import run_until_stopped, start_tasks, wait_until_set
 
 START_POLL_INTERVAL_S = 0.02
 START_TIMEOUT_S = 300.0
+LEARNER_STALL_TIMEOUT_S = 10.0
+"""A learner holds the lock of all joins, so it is killed if it neither answers nor writes for this long.
+After a snapshot, a healthy one can do neither for etcd's request timeout of 6 s."""
+MIN_DATABASE_LOAD_BYTES_PER_S = 10 << 20
+"""It extends that timeout, because etcd does neither while it indexes a database."""
+PROMOTION_TIMEOUT_S = 15.0
 JOIN_WAIT_S = 15.0
 """How long start-up waits for the own member once the other members have a quorum."""
 HEALTH_INTERVAL_S = 0.5
@@ -142,6 +156,8 @@ class HostedMember:
         self._member_id = ""
         self._has_learner = False
         self._transfer_allowed_at = 0.0
+        self._election_names: set[str] = set()
+        """The members that have waited together with this one since it last voted."""
 
     async def check_uniqueness(self) -> None:
         """Raise if another process hosts this member, because a start removes the member of the same name."""
@@ -164,6 +180,7 @@ class HostedMember:
                 is_unfit = failed_seed_count >= MAXIMUM_FAILED_SEED_COUNT
                 election = StartElection(self._config, self._etcd, self._gateway, self.directory, is_unfit)
                 start = await election.decide_start(delay_s)
+                self._election_names |= election.waiting_names
                 self._program = await asyncio.to_thread(find_etcd)  # A package upgrade may have replaced it.
                 self.directory.clear_forced_recovery()
                 async with contextlib.AsyncExitStack() as stack:
@@ -176,7 +193,7 @@ class HostedMember:
                         logger.info("etcd_member_removed")
                         self.has_started.set()
                         return
-                    failed_seed_count = 0
+                    failed_seed_count, self._election_names = 0, set()
                     if self._gate:
                         self._gate.is_clear.set()
                     self.has_started.set()
@@ -188,6 +205,7 @@ class HostedMember:
                         self._monitor_quota(path),
                     )
             except (PrivmmError, OSError) as error:
+                failed_seed_count += isinstance(error, ReplayError)
                 logger.warning("etcd_member_stopped", extra={"error": str(error)})
             except Exception:
                 logger.exception("etcd_supervisor_failed")
@@ -198,9 +216,9 @@ class HostedMember:
     async def _start_seed(self, stack: contextlib.AsyncExitStack, seed: Seed) -> tuple[EtcdProcess, Path]:
         """Start as the only voter. Clients stay away until a second member has joined."""
         options = [f"--initial-cluster={self._config.name}={self._peer_url}"]
+        logs = await asyncio.to_thread(self.directory.delete_unused_files)
         if seed.data_directory is None:
             logger.info("etcd_cluster_created")
-            await asyncio.to_thread(self.directory.delete_data_directories, None)
             path = await asyncio.to_thread(self.directory.create_data_directory)
             options.append(f"--initial-cluster-token={secrets.token_hex(8)}")
         else:
@@ -216,8 +234,30 @@ class HostedMember:
             await self._update_peer_url(self._member_id)
             await self._verify_voter(path)
         await asyncio.to_thread(self.directory.mark_voter, path)
-        await asyncio.to_thread(self.directory.delete_data_directories, path)
+        logs.pop(path, None)
+        inclusions = await self._compare_directories(self.client_url, logs)
+        await asyncio.to_thread(self.directory.remove_replaced_directories, inclusions)
         return process, path
+
+    async def _compare_directories(
+        self, voter_url: str, logs: Mapping[Path, LogSummary | None]
+    ) -> dict[Path, Inclusion]:
+        return {
+            path: await compare_directory(self._gateway, voter_url, path, log) for path, log in logs.items()
+        }
+
+    async def _check_store_may_lack_writes(self, remote: Reconfigurator) -> None:
+        """Raise unless the voters are a majority of the members, or shared an election with this one."""
+        voter_names = {member.name for member in (await remote.read_membership())[0] if not member.is_learner}
+        listed_names = {self._config.name, *self.directory.other_client_urls}
+        has_majority = 2 * len(voter_names & listed_names) > len(listed_names)
+        if not (has_majority or voter_names & self._election_names):
+            raise ClusterUnavailableError(
+                f"{self.directory.path} holds writes that the etcd of {', '.join(sorted(voter_names))} "
+                "lacks, which has no majority of the members, so this member does not join it: to keep the "
+                "writes, stop those coordinators, move their etcd/data-* away and start them again; to give "
+                f"the writes up, move {self.directory.path}/data-* away"
+            )
 
     async def _verify_voter(self, path: Path) -> None:
         try:
@@ -267,10 +307,14 @@ class HostedMember:
         """Replace this coordinator's old member. Return None if it is retired and no longer needed."""
         remote = Reconfigurator(self._gateway, quorum.url)
         await self._wait_for_gate(remote)
+        logs = await asyncio.to_thread(self.directory.delete_unused_files)
         path = await asyncio.to_thread(self.directory.create_data_directory)
         async with contextlib.AsyncExitStack() as join_stack:
             learner_stack = await join_stack.enter_async_context(contextlib.AsyncExitStack())
             learner_stack.push_async_callback(asyncio.to_thread, shutil.rmtree, path, ignore_errors=True)
+            inclusions = await self._compare_directories(quorum.url, logs)
+            if Inclusion.LOST_WRITE in inclusions.values():
+                await self._check_store_may_lack_writes(remote)
             await join_stack.enter_async_context(remote.hold_lock(self._config.name))
             members, retired_names = await remote.read_membership()
             await self._check_name_is_unique(members)
@@ -285,6 +329,7 @@ class HostedMember:
                     await remote.record_removal(self._config.name)
                 if self._config.name in await remote.read_removed_names():
                     await asyncio.to_thread(self.directory.mark_removed)
+                    await asyncio.to_thread(self.directory.remove_replaced_directories, inclusions)
                     return None
             if len(members) == 1:  # Clients come with the second voter, and the seed may have crashed.
                 await remote.delete_sharings()
@@ -299,6 +344,7 @@ class HostedMember:
             process = await stack.enter_async_context(
                 run_etcd(self._program, self._config, self._etcd, path, options)
             )
+            await join_stack.enter_async_context(start_tasks(self._kill_stalled_learner(process, path)))
             self._member_id = await self._wait_until_serving(process, quorum.url)
             try:
                 await verify_copy(self._gateway, self.client_url, quorum.url)
@@ -314,7 +360,7 @@ class HostedMember:
             learner_stack.pop_all()
             await self._promote_learner(process, remote, self._member_id)
         await asyncio.to_thread(self.directory.mark_voter, path)
-        await asyncio.to_thread(self.directory.delete_data_directories, path)
+        await asyncio.to_thread(self.directory.remove_replaced_directories, inclusions)
         logger.info("etcd_member_joined")
         return process, path
 
@@ -357,7 +403,23 @@ class HostedMember:
                 checked_at = time.monotonic()
         raise ClusterUnavailableError(f"etcd did not start within {START_TIMEOUT_S:g} s")
 
+    async def _kill_stalled_learner(self, process: EtcdProcess, path: Path) -> None:
+        files: set[tuple[int, int]] = set()
+        active_at, timeout_s = time.monotonic(), LEARNER_STALL_TIMEOUT_S
+        while time.monotonic() < active_at + timeout_s:
+            await asyncio.sleep(HEALTH_INTERVAL_S)
+            with contextlib.suppress(EtcdError, OSError):
+                previous_files, files = files, await asyncio.to_thread(list_database_files, path)
+                if files == previous_files:
+                    await self._local.read_status()
+                load_s = sum(size_bytes for size_bytes, _ in files) / MIN_DATABASE_LOAD_BYTES_PER_S
+                active_at, timeout_s = time.monotonic(), LEARNER_STALL_TIMEOUT_S + load_s
+        cause = f"no progress for {timeout_s:.0f} s: check that the other members reach {self._peer_url}"
+        logger.warning("etcd_learner_stalled", extra={"cause": cause})
+        await process.kill()
+
     async def _promote_learner(self, process: EtcdProcess, remote: Reconfigurator, member_id: str) -> None:
+        deadline = time.monotonic() + PROMOTION_TIMEOUT_S
         while True:
             try:
                 await remote.change_member("promote", ID=member_id)
@@ -366,10 +428,10 @@ class HostedMember:
                 # The leader refuses a learner that lags, and a reply can be lost.
                 members, _ = await remote.read_membership()
                 is_learner = {member.id: member.is_learner for member in members}
-                if member_id not in is_learner:
-                    raise
-                if not is_learner[member_id]:
+                if is_learner.get(member_id) is False:
                     return
+                if member_id not in is_learner or time.monotonic() > deadline:
+                    raise
             await process.wait_while_running(START_POLL_INTERVAL_S)
 
     async def _supervise_voter(self, process: EtcdProcess) -> None:

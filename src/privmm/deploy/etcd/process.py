@@ -35,7 +35,6 @@ if os.getppid() == int(sys.argv[1]):
 """
 
 _FIXED_OPTIONS = (
-    "--pre-vote=true",
     "--heartbeat-interval=100",
     # Five heartbeats, the least that etcd accepts. A follower waits 1 to 2 times this long.
     "--election-timeout=500",
@@ -55,15 +54,14 @@ _FIXED_OPTIONS = (
     "--peer-client-cert-auth",
     # Only members hold a certificate of this CA, and a source address need not be the advertised one.
     "--experimental-peer-skip-client-san-verification",
-    "--logger=zap",
-    "--log-outputs=stderr",
-    "--log-level=error",
 )
+_COMMON_OPTIONS = ("--pre-vote=true", "--logger=zap", "--log-outputs=stderr", "--log-level=error")
 
 
 class EtcdProcess:
     def __init__(self, process: subprocess.Popen[bytes]) -> None:
         self._process = process
+        self.pid = process.pid
         self._output_tail = b""
         self._exit_task = asyncio.create_task(self._read_output())
 
@@ -105,13 +103,33 @@ class EtcdProcess:
 
 
 @contextlib.asynccontextmanager
-async def run_etcd(
+async def start_etcd(
+    program: Path, options: Sequence[str], working_directory: Path | None = None
+) -> AsyncIterator[EtcdProcess]:
+    launcher = (sys.executable, "-I", "-S", "-c", _LAUNCH_SCRIPT, str(os.getpid()))
+    quota_option = f"--quota-backend-bytes={quota.QUOTA_BYTES}"
+    process = EtcdProcess(
+        subprocess.Popen(
+            [*launcher, program.absolute(), quota_option, *_COMMON_OPTIONS, *options],
+            cwd=working_directory,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+        )
+    )
+    try:
+        yield process
+    finally:
+        await process.kill()
+
+
+def run_etcd(
     program: Path,
     config: CoordinatorConfig,
     etcd: EtcdConfig,
     data_directory: Path,
     start_options: Sequence[str],
-) -> AsyncIterator[EtcdProcess]:
+) -> contextlib.AbstractAsyncContextManager[EtcdProcess]:
     endpoint = etcd.members[config.name]
     credential_options = [
         f"--{prefix}{option}={etcd.credential_directory / file_name}"
@@ -123,9 +141,7 @@ async def run_etcd(
         )
     ]
     revocation_path = save_revocation_list(config, load_revocations(config.credential_directory))
-    command = [
-        *(sys.executable, "-I", "-S", "-c", _LAUNCH_SCRIPT, str(os.getpid())),
-        str(program),
+    options = [
         f"--name={config.name}",
         f"--data-dir={data_directory}",
         f"--listen-client-urls={format_url(config.bind_host, endpoint.etcd_client_port)}",
@@ -135,14 +151,7 @@ async def run_etcd(
         *credential_options,
         f"--client-crl-file={revocation_path}",
         f"--peer-crl-file={revocation_path}",
-        f"--quota-backend-bytes={quota.QUOTA_BYTES}",
         *_FIXED_OPTIONS,
         *start_options,
     ]
-    process = EtcdProcess(
-        subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
-    )
-    try:
-        yield process
-    finally:
-        await process.kill()
+    return start_etcd(program, options)

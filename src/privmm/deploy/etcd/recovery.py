@@ -21,7 +21,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from privmm.config import MINIMUM_VOTER_COUNT_AFTER_RETIREMENT, CoordinatorConfig, EtcdConfig
-from privmm.deploy.etcd.database import DatabaseDigest, check_digests, compute_digest
+from privmm.deploy.etcd.database import DatabaseDigest, check_database, compute_digest
 from privmm.deploy.etcd.directory import (
     REMOVED_POSITION,
     UNREADABLE_POSITION,
@@ -29,7 +29,8 @@ from privmm.deploy.etcd.directory import (
     RecoveryRequest,
     get_client_url,
 )
-from privmm.deploy.etcd.log import LogPosition, commit_log, read_cluster_id
+from privmm.deploy.etcd.log import LogPosition, commit_log, read_cluster_id, read_log
+from privmm.deploy.etcd.replay import ReplayError, TruncatedLogError, compute_replay_timeout, replay_log
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_state import load_revocations
 from privmm.metadata.checksums import CorruptRecordError
@@ -52,7 +53,9 @@ WARNING_INTERVAL_S = 5.0
 RETIREMENTS_READ = create_prefix_range(RetirementRecord.PREFIX.encode())
 _STATE_PATH = "privmm/waiting"
 _DIGEST_PATH = "privmm/digest"
-_DIGEST_TIMEOUT_S = 60.0
+_DAMAGE_ADVICE = (
+    "if the start now waits, run `privmm coordinator recover` on the member whose etcd log is to lead"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -70,7 +73,7 @@ class WaitingState(msgspec.Struct, frozen=True):
     caller_urls: dict[str, str] = {}
     """The waiting members that poll this one. Lists of members can differ, so each polls these too."""
     is_damaged: bool = False
-    """Whether the database has failed its check, which runs only once this member would be the seed."""
+    """Whether the database has failed its check, which runs only once some member would be the seed."""
     removed_name: str = ""
     """A retired member that the others may still list."""
     absent_names: frozenset[str] = frozenset()
@@ -80,6 +83,10 @@ class WaitingState(msgspec.Struct, frozen=True):
     def rank(self) -> tuple[LogPosition, bool, int, str]:
         """Among equal logs the shortest list leads: a longer one has later members, which may be absent."""
         return self.position, not self.is_damaged, -self.member_count, self.name
+
+    @property
+    def is_intact(self) -> bool:
+        return self.position > UNREADABLE_POSITION and not self.is_damaged
 
 
 PeerState = WaitingState | Literal["running", "unreachable"]
@@ -151,6 +158,7 @@ class StartElection:
         self._is_waiting = False
         """Only then is the state served. Before and after, peers count this member as running."""
         self._data_directory: Path | None = None
+        self._is_log_truncated = False
         self._deferred_until = 0.0
         self._missing_names = list(directory.other_client_urls)
         self._unlisted_urls: dict[str, str] = {}
@@ -162,6 +170,8 @@ class StartElection:
         self._request: RecoveryRequest | None = None
         self._required_names: set[str] = set()
         """Those that were reachable at any time since `_request`."""
+        self.waiting_names: set[str] = set()
+        """The members that have waited together with this one."""
 
     async def decide_start(self, delay_s: float = 0.0) -> Quorum | Seed:
         """Return a quorum to join, or this member's committed log.
@@ -267,40 +277,52 @@ class StartElection:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _check_database(self, waiting: list[WaitingState]) -> None:
-        """Set `is_damaged` if the database is inconsistent, or lacks records that `waiting` members hold."""
+        """Set `is_damaged` if the replay of the log gives other records than those of `waiting` members."""
         path, own_state, urls = self._data_directory, self._state, self._get_peer_urls()
-        if path is None or own_state.is_damaged:
+        if path is None or own_state.is_damaged or self._fails_as_seed:
             return
 
-        async def fetch_digest(state: WaitingState, revision: int) -> DatabaseDigest | None:
+        async def fetch_digest(state: WaitingState) -> DatabaseDigest | None:
             is_same_cluster = state.cluster_id == own_state.cluster_id
             if is_same_cluster and state.position.has_same_recovery(own_state.position):
+                timeout_s = 2 * compute_replay_timeout(path)
                 with contextlib.suppress(EtcdError):
                     return await self._gateway.post(
-                        urls[state.name], _DIGEST_PATH, revision, DatabaseDigest, _DIGEST_TIMEOUT_S
+                        urls[state.name], _DIGEST_PATH, own_state.position, DatabaseDigest, timeout_s
                     )
             return None
 
+        async with start_tasks(*map(fetch_digest, waiting)) as tasks:
+            with contextlib.suppress(CorruptRecordError):
+                async with self._replay_log(path, own_state.position) as replayed_path:
+                    peer_digests = list(filter(None, await asyncio.gather(*tasks)))
+                    await asyncio.to_thread(check_database, replayed_path, peer_digests)
+            await asyncio.gather(*tasks)  # A damaged member yields only to peers that pass their checks.
+
+    @contextlib.asynccontextmanager
+    async def _replay_log(self, path: Path, seed_position: LogPosition) -> AsyncIterator[Path]:
+        """Replay the entries that the seed's log also has. CorruptRecordError sets `is_damaged`."""
+        await asyncio.to_thread(self._directory.release_reserve)
+        log = await asyncio.to_thread(read_log, path)
         try:
-            if latest := await asyncio.to_thread(compute_digest, path):
-                replies = await asyncio.gather(*(fetch_digest(state, latest.revision) for state in waiting))
-                peer_digests, own_digests = list(filter(None, replies)), {latest.revision: latest}
-                for revision in {digest.revision for digest in peer_digests} - {latest.revision}:
-                    digest = await asyncio.to_thread(compute_digest, path, revision)
-                    assert digest is not None
-                    own_digests[revision] = digest
-                check_digests([(own_digests[digest.revision], digest) for digest in peer_digests])
+            async with replay_log(path, log, log.position.term == seed_position.term) as replayed_path:
+                yield replayed_path
         except CorruptRecordError as error:
-            logger.error("etcd_database_damaged", extra={"error": str(error)})
+            logger.error("etcd_database_damaged", extra={"error": f"{error}; {_DAMAGE_ADVICE}"})
             self._state = replace(self._state, is_damaged=True)
+            self._is_log_truncated = isinstance(error, TruncatedLogError)
+            raise
 
     async def _serve_digest(self, request: web.Request) -> web.Response:
-        revision = msgspec.json.decode(await request.read(), type=int)
+        seed_position = msgspec.json.decode(await request.read(), type=LogPosition)
         response = web.Response(status=503)
         if self._is_waiting and self._data_directory and not self._state.is_damaged:
-            with contextlib.suppress(CorruptRecordError):
-                if digest := await asyncio.to_thread(compute_digest, self._data_directory, revision):
-                    response = web.Response(body=msgspec.json.encode(digest))
+            with contextlib.suppress(CorruptRecordError, ReplayError, OSError):
+                async with self._replay_log(self._data_directory, seed_position) as path:
+                    if digest := await asyncio.to_thread(compute_digest, path):
+                        response = web.Response(body=msgspec.json.encode(digest))
+        if self._is_log_truncated:  # The lost entries may be later than the seed's.
+            self._state = replace(self._state, position=UNREADABLE_POSITION)
         response.force_close()  # etcd may own the port before the caller's next request.
         return response
 
@@ -330,6 +352,9 @@ class StartElection:
             names = []
         if own_state.position > UNREADABLE_POSITION and not (has_majority or is_forced):
             names += [state.name for state in states if state.position == UNREADABLE_POSITION]
+        # The damaged database may lack old writes, and the intact log new ones. Only an operator can choose.
+        if own_state.is_damaged and not is_forced and any(state.is_intact for state in states):
+            names.append(own_state.name)
         # The members that replaced the revoked ones hold the data, and an empty disk may not list them.
         is_list_stale = 2 * len(stopped_names & listed_names) >= own_state.member_count
         live_count = 1 + sum(
@@ -347,7 +372,8 @@ class StartElection:
 
     def _withdraw_unfit_log(self, waiting: list[WaitingState], request: RecoveryRequest | None) -> None:
         """Withdraw this log if a majority, or else the member with `request`, has another cluster's. Do the
-        same if its database is damaged or etcd does not start on it, and a majority has readable logs.
+        same if its database is damaged or etcd does not start on it, and a majority, or the member with
+        `request`, has an intact log.
 
         Terms of two clusters do not compare. The later one may be a restore, or a start on unmounted disks.
         """
@@ -358,9 +384,10 @@ class StartElection:
             state.cluster_id for state in states if request and state.name == request.requester_name
         ]
         is_foreign = chosen_ids and self._state.cluster_id not in (0, *chosen_ids)
-        readable_count = sum(item.position > UNREADABLE_POSITION and not item.is_damaged for item in waiting)
+        intact_names = {state.name for state in waiting if state.is_intact}
+        readable_count, is_overruled = len(intact_names), request and request.requester_name in intact_names
         is_unfit = self._fails_as_seed or self._state.is_damaged
-        if is_foreign or (is_unfit and 2 * readable_count > self._state.member_count):
+        if is_foreign or (is_unfit and (is_overruled or 2 * readable_count > self._state.member_count)):
             self._state = replace(self._state, position=UNREADABLE_POSITION, cluster_id=0)
         elif (
             self._state.is_damaged
@@ -372,6 +399,7 @@ class StartElection:
             self._state = replace(self._state, position=min(self._state.position, waiting[0].position))
 
     def _observe_state(self, state: WaitingState) -> None:
+        self.waiting_names.add(state.name)
         if state.rank > self._state.rank:
             self._deferred_until = time.monotonic() + DEFERRAL_S
         for name, url in (state.caller_urls | {state.name: state.client_url}).items():

@@ -6,8 +6,8 @@ then has two votes, so equal answers of a majority do not prove that the remaini
 
 import asyncio
 import contextlib
-import functools
 import logging
+import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import Any
@@ -84,7 +84,12 @@ class LostWriteMonitor:
         self._comparison_requested.set()
 
     async def _compare_member(self, url: str, timeout_s: float = ATTEMPT_TIMEOUT_S) -> bytes | None:
-        read_member = functools.partial(self._router.gateway.read_range, url, timeout_s)
+        async def read_member(request: Mapping[str, Any]) -> RangeReply:
+            reply = await self._router.gateway.read_range(url, timeout_s, request)
+            if reply.header.member_id not in self._router.voter_ids:  # It may belong to a second cluster.
+                raise EtcdError(f"{url}: not a known voter")
+            return reply
+
         return await find_lost_write(read_member, self._read_majority)
 
     async def _compare_pending_members(self) -> None:
@@ -123,14 +128,24 @@ def _describe_lost_write(url: str, key: bytes) -> str:
 
 
 async def read_items(read_page: PageReader, **options: object) -> AsyncIterator[KeyValue]:
-    request = {**ALL_KEYS, "limit": PAGE_ENTRY_COUNT, **options}
+    """Yield all keys in order. etcd counts a request's whole range, so each range is kept near a page's size.
+
+    A range ends with the prefix that the last full page's keys share, and then with ever shorter ones.
+    """
+    start_key, prefix = ALL_KEYS["key"], b""
     while True:
-        page = await read_page(request)
+        prefix = prefix.rstrip(b"\xff")
+        end_key = prefix[:-1] + bytes([prefix[-1] + 1]) if prefix else ALL_KEYS["range_end"]
+        page = await read_page({"key": start_key, "range_end": end_key, "limit": PAGE_ENTRY_COUNT, **options})
         for item in page.kvs:
             yield item
-        if not page.more:
+        if page.more:
+            start_key = page.kvs[-1].key + b"\0"
+            prefix = os.path.commonprefix([page.kvs[0].key, page.kvs[-1].key]) or b""  # noqa: RUF071
+        elif prefix:
+            start_key, prefix = end_key, prefix[:-1]
+        else:
             return
-        request = request | {"key": page.kvs[-1].key + b"\0"}
 
 
 async def find_lost_write(read_member: PageReader, read_reference: PageReader) -> bytes | None:
@@ -141,18 +156,18 @@ async def find_lost_write(read_member: PageReader, read_reference: PageReader) -
     """
     history = await read_member(HISTORY_KEYS)
     # The later linearizable read includes the earlier one.
-    if key := _find_newer_key(history.kvs, (await read_reference(HISTORY_KEYS)).kvs):
+    if key := find_newer_key(history.kvs, (await read_reference(HISTORY_KEYS)).kvs):
         return key
     revision = history.header.revision
     with ignore_missing_revision():
         if (await read_reference({**HISTORY_KEYS, "revision": revision})).kvs == history.kvs:
             items = [item async for item in read_items(read_member, revision=revision, keys_only=True)]
             reference = [item async for item in read_items(read_reference, revision=revision, keys_only=True)]
-            return _find_newer_key(items, reference)
+            return find_newer_key(items, reference)
     return None
 
 
-def _find_newer_key(items: Sequence[KeyValue], reference_items: Sequence[KeyValue]) -> bytes | None:
+def find_newer_key(items: Sequence[KeyValue], reference_items: Sequence[KeyValue]) -> bytes | None:
     """A write raises both `version` and `mod_revision`. Damage changes only one of them, or the key."""
     unmatched = {item.key: item for item in reference_items}
     pairs = [(item, unmatched.pop(item.key, None)) for item in items]
