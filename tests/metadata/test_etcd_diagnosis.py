@@ -9,7 +9,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
-from privmm.errors import InvalidInputError
+from privmm.errors import InvalidInputError, PrivmmError
 from privmm.metadata.store import Write
 from tests.metadata.etcd_cluster import TIMEOUT_S
 from tests.metadata.external_etcd import ExternalEtcd, create_members, open_external_store
@@ -66,6 +66,22 @@ async def test_server_certificate_without_client_authentication_is_named(tmp_pat
     path.write_bytes(certificate.public_bytes(serialization.Encoding.PEM))
     with etcd:
         await check_refusal(etcd, monkeypatch, "serverAuth and clientAuth")
+
+
+async def test_default_transaction_limit_is_named(tmp_path):
+    etcd = ExternalEtcd(tmp_path)
+    del etcd.options["max-txn-ops"]
+    with etcd, pytest.raises(InvalidInputError, match="needs --max-txn-ops=256"):
+        async with open_external_store(etcd):
+            pass
+
+
+@pytest.mark.parametrize("size_bytes", [1_700_000, 4_000_000])
+async def test_default_request_limit_is_named(tmp_path, size_bytes):
+    with ExternalEtcd(tmp_path) as etcd:
+        async with open_external_store(etcd) as store:
+            with pytest.raises(PrivmmError, match="needs --max-request-bytes=8388608"):
+                await store.transact({}, [Write("data/large", bytes(size_bytes))])
 
 
 async def test_members_behind_one_address_are_refused_until_each_is_listed(tmp_path, monkeypatch):

@@ -171,3 +171,14 @@ async def test_write_is_repeated_after_too_many_requests(tmp_path, monkeypatch):
         async with open_external_store(etcd) as store:
             assert await store.transact({"data/a": 0}, [Write("data/a", b"x")])
     assert not errors
+
+
+@pytest.mark.parametrize("has_watch", [True, False])
+async def test_member_decides_alone_only_while_it_is_the_only_voter(cluster, monkeypatch, has_watch):
+    """K21. The list of voters is from before the other two were added."""
+    monkeypatch.setattr("privmm.metadata.etcd.router.MEMBER_LIST_INTERVAL_S", 3600.0)
+    store = (await cluster.open_catalog()).store if has_watch else await cluster.open_store()
+    revision = await cluster.flip_revision()
+    reply = await cluster.gateway.post(cluster.damaged.url, "kv/range", PROBE_READ, RangeReply, TIMEOUT_S)
+    store._router.voter_ids = {reply.header.member_id}
+    assert await store.transact({FLIPPED_KEY: revision ^ 1}, [Write("data/refused", b"x")]) is None

@@ -26,6 +26,8 @@ def install_version(tmp_path, monkeypatch):
         ("3.4.16", "4 MiB"),
         ("3.5.0", "lose writes"),
         ("3.5.2", "lose writes"),
+        ("3.4.20", "lose writes"),
+        ("3.5.5", "lose writes"),
         ("3.7.0-rc.1", "cannot host"),
         ("4.0.0", "cannot host"),
         ("unknown", "no etcd version"),

@@ -36,7 +36,7 @@ from privmm.deploy.etcd.verification import compare_directory, verify_copy, veri
 from privmm.deploy.etcd.versions import check_external_versions, find_etcd
 from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmError
 from privmm.metadata.checksums import CorruptRecordError
-from privmm.metadata.etcd.diagnosis import check_external_setup
+from privmm.metadata.etcd.diagnosis import check_external_limits, check_external_setup
 from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, Member, Quorum
 from privmm.metadata.etcd.router import EtcdRouter
 from privmm.metadata.etcd.store import EtcdStore
@@ -129,6 +129,7 @@ async def open_etcd_store(
             await router.restore_local_route()
         if etcd.external_urls:
             await check_external_versions(gateway, urls)
+            await check_external_limits(router)
         yield store
 
 

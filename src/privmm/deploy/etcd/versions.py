@@ -18,7 +18,8 @@ TESTED_RANGES = (((3, 4, 23), (3, 5)), ((3, 5, 16), (3, 6)))
 """From the first version up to the second. A recovery depends on the format of etcd's write-ahead log."""
 DEFECTS = (
     ((0,), (3, 4, 17), "cannot send a reply over 4 MiB, which stops a restart"),
-    ((3, 5), (3, 5, 3), "can lose writes when it is killed"),
+    ((3, 4), (3, 4, 21), "can lose writes when it is killed"),
+    ((3, 5), (3, 5, 6), "can lose writes when it is killed"),
 )
 FIRST_INCOMPATIBLE_VERSION = (3, 7)
 """It lacks an option that a hosted member needs."""

@@ -1,4 +1,4 @@
-"""Names the settings of an external etcd that look like a lost quorum, and that no wait resolves."""
+"""Names the settings of an external etcd that look like an outage, and that no wait resolves."""
 
 import asyncio
 import contextlib
@@ -7,9 +7,12 @@ from cryptography import x509
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from privmm.errors import InvalidInputError
-from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, RangeReply
+from privmm.metadata.etcd.gateway import EtcdError, EtcdGateway, RangeReply, Reply
 from privmm.metadata.etcd.router import ATTEMPT_TIMEOUT_S, PROBE_READ, EtcdRouter
+from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 
+_REQUIRED_OPERATION_COUNT = MAX_TRANSACTION_OPERATIONS + 8
+"""The catalog and the store add their own comparisons and writes to a caller's."""
 _AUTHENTICATION_CAUSE = (
     "has authentication enabled, and its JSON gateway accepts no certificate as a user: "
     "run `etcdctl auth disable`, and restrict access with --client-cert-auth and a CA of its own"
@@ -51,6 +54,20 @@ async def check_external_setup(router: EtcdRouter) -> None:
             "reached, and a majority must confirm each read and write: list each member's own client URL in "
             f"etcd.external_urls, not only a load balancer's. {'; '.join(errors.values())}"
         )
+
+
+async def check_external_limits(router: EtcdRouter) -> None:
+    """Raise InvalidInputError if a member that answers would refuse a transaction of the maximum length."""
+    request = {"success": [{"request_range": PROBE_READ}] * _REQUIRED_OPERATION_COUNT}
+
+    async def probe_member(url: str) -> None:
+        try:
+            await router.gateway.post(url, "kv/txn", request, Reply)
+        except EtcdError as error:
+            if error.is_permanent:
+                raise InvalidInputError(f"etcd refuses privmm's transactions: {error}") from error
+
+    await asyncio.gather(*map(probe_member, router.member_urls))
 
 
 async def _find_cause(gateway: EtcdGateway, url: str, message: str) -> str | None:

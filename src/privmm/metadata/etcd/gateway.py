@@ -27,6 +27,11 @@ OUT_OF_RANGE_CODE = 11
 _PERMANENT_CODES = {3, NOT_FOUND_CODE, RESOURCE_EXHAUSTED_CODE, OUT_OF_RANGE_CODE}
 _OVERLOAD_MESSAGE = "too many requests"
 """It also has RESOURCE_EXHAUSTED_CODE, but ends once the member has applied its backlog."""
+_OPTIONS_BY_MESSAGE = {
+    "too many operations": "--max-txn-ops=256",
+    "request is too large": "--max-request-bytes=8388608",
+    "message larger than max": "--max-request-bytes=8388608",
+}
 
 ReplyT = TypeVar("ReplyT")
 
@@ -190,7 +195,9 @@ class EtcdGateway:
         error = _ErrorReply(f"HTTP status {response.status}: {data[:200].decode(errors='replace').strip()}")
         with contextlib.suppress(EtcdError):
             error = decode_reply(data, _ErrorReply)
-        raise EtcdError(f"{url}: {error.message}", error.code)
+        options = [option for fragment, option in _OPTIONS_BY_MESSAGE.items() if fragment in error.message]
+        advice = f": every etcd member needs {options[0]}" if options else ""
+        raise EtcdError(f"{url}: {error.message}{advice}", error.code)
 
     async def post(
         self,

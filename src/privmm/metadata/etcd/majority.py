@@ -91,6 +91,7 @@ class MajorityReader:
 
         if not router.voter_ids:
             await router.get_route()
+        await router.confirm_single_voter()
         urls, timeout_s = self._select_fastest_urls(), HEDGE_DELAY_S
         probe_at = time.monotonic() + PROBE_INTERVAL_S
         try:

@@ -115,6 +115,15 @@ class EtcdRouter:
         await self._is_healthy.wait()
         return self._route
 
+    async def confirm_single_voter(self) -> None:
+        """Call this before votes are counted. Only an outdated list of one lets one member decide alone."""
+        while len(self.voter_ids) == 1:
+            with contextlib.suppress(EtcdError):
+                route = await self.get_route()
+                async with self.guard_route(route):
+                    return await self._update_voters(route.url)
+            await asyncio.sleep(RETRY_DELAY_S)
+
     async def restore_local_route(self) -> None:
         """Select the local member if it answers within LOCAL_PROBE_TIMEOUT_S."""
         if self._local_url is not None and self._route.url != self._local_url:
@@ -233,15 +242,7 @@ class EtcdRouter:
         header = (await self.gateway.post(url, "kv/range", PROBE_READ, RangeReply)).header
         route = Route(url, header.raft_term)
         if route != self._route or time.monotonic() > self._members_listed_at + MEMBER_LIST_INTERVAL_S:
-            voters = [member for member in await self.gateway.list_members(url) if not member.is_learner]
-            if len(voters) < self._minimum_voter_count:
-                raise EtcdError(f"{url}: the only voting member, waiting for a second")
-            self._discovered_urls = [url for member in voters for url in member.client_urls]
-            self._members_listed_at = time.monotonic()
-            if self.voter_ids != (voter_ids := {member.id for member in voters}):
-                self.voter_ids, self._diverged_ids = voter_ids, set()
-            for event in self.membership_events:
-                event.set()
+            await self._update_voters(url)
         if header.member_id in self.diverged_ids:
             raise EtcdError(f"{url}: its database differs from the majority's")
         if header.member_id in self.slow_ids:
@@ -249,3 +250,14 @@ class EtcdRouter:
         self.revision = header.revision
         self.errors.pop(url, None)
         return route
+
+    async def _update_voters(self, url: str) -> None:
+        voters = [member for member in await self.gateway.list_members(url) if not member.is_learner]
+        if len(voters) < self._minimum_voter_count:
+            raise EtcdError(f"{url}: the only voting member, waiting for a second")
+        self._discovered_urls = [url for member in voters for url in member.client_urls]
+        self._members_listed_at = time.monotonic()
+        if self.voter_ids != (voter_ids := {member.id for member in voters}):
+            self.voter_ids, self._diverged_ids = voter_ids, set()
+        for event in self.membership_events:
+            event.set()

@@ -172,6 +172,7 @@ class MajorityWatch:
                 continue
             *lines, buffer = buffer.split(b"\n")
             if entries := [entry for line in lines for entry in _parse_changes(bytes(line), revision)]:
+                await self._router.confirm_single_voter()
                 self._undelivered[url], revision = _group_entries(entries, revision), entries[-1].revision
             if revision > self._revision:
                 self._stream_changed.set()
