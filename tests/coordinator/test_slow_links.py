@@ -6,7 +6,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from privmm.chunks.routing import ChunkRouter
+from privmm.chunks import routing
+from privmm.chunks.routing import Attempt, ChunkRouter
 from privmm.coordinator import messages
 from privmm.coordinator.control.supervisor import Supervisor
 from privmm.coordinator.scheduler.slow_links import MEASUREMENT_INTERVAL_COUNT, RECOVERY_INTERVAL_COUNT
@@ -14,6 +15,7 @@ from privmm.coordinator.scheduler.term import Term
 from privmm.coordinator.shard.peer_rates import PeerRateMeter, send_filler
 from privmm.scheduling import events
 from tests.coordinator.test_partial_partitions import RECORDS, Cluster, clock
+from tests.waiting import wait_until_async
 
 __all__ = ["clock"]
 
@@ -121,6 +123,32 @@ async def test_chunk_request_that_makes_progress_leaves_a_slow_peer():
     async with asyncio.timeout(30):
         assert list(await router.run_hedged("read", router.order_peers("b"), read_chunk)) == ["c"]
     assert [peer.record.name for peer in router.order_peers("b")] == ["c", "b"]
+
+
+@pytest.mark.parametrize(
+    ("start_s", "duration_s", "is_overtaken"), [(1, 0.5, True), (1, 2, False), (-1, 0.5, False)]
+)
+async def test_large_transfer_leaves_a_peer_only_if_a_later_one_overtakes_it(
+    monkeypatch, start_s, duration_s, is_overtaken
+):
+    """A transfer to b starts at time 0, and makes progress for 10 s. One to c ends meanwhile."""
+    router, clock, size_bytes = ChunkRouter(), Mock(return_value=100.0 + start_s), 8 << 20
+    monkeypatch.setattr(routing, "time", Mock(monotonic=clock))
+    monkeypatch.setattr(routing, "Attempt", lambda peer: Attempt(peer, clock(), clock(), checked_at=clock()))
+    router.set_coordinators([RECORDS["b"], RECORDS["c"]])
+
+    async def send_chunk(attempt):
+        clock.return_value += 10 if attempt.peer.record.name == "b" else duration_s
+        attempt.record_progress()
+        if attempt.peer.record.name == "b":
+            await wait_until_async(lambda: attempt.checked_at == clock() and not attempt.is_hedged)
+
+    await router.run_hedged("write", router.order_peers("c"), send_chunk, size_bytes=size_bytes)
+    clock.return_value = 100.0
+    results = await router.run_hedged("write", router.order_peers("b"), send_chunk, size_bytes=size_bytes)
+    assert list(results) == [router.order_peers("b")[0].record.name] == ["c" if is_overtaken else "b"]
+    clock.return_value += routing.LATENCY_LIFETIME_S
+    assert router.order_peers("b")[0].record.name == "b"
 
 
 def test_small_requests_avoid_a_slow_peer_until_its_latencies_expire(monkeypatch):

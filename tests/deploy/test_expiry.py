@@ -50,6 +50,21 @@ def test_expiry_closes_an_open_connection(cluster, run_cli):
     assert time.time() >= load_identity(worker.directory / "moved").expires_at
 
 
+def test_coordinator_exits_when_its_certificate_expires(run_cli, monkeypatch):
+    """Its open connections to etcd would keep it registered, and its chunks would count as copies."""
+    monkeypatch.setattr(
+        "privmm.deploy.local.cluster.keep_certificates_valid", lambda *_: contextlib.nullcontext()
+    )
+    with privmm.LocalCluster(0, 1, shards_per_coordinator=1) as cluster:
+        [node] = cluster.coordinators
+        run_cli(
+            "credential", "renew", node.directory, "--lifetime-days", 3 / DAY_S, "-d", cluster.data_directory
+        )
+        assert node.wait_for_exit(120) == 1
+        assert time.time() >= get_expiry(node.directory)
+        assert f"the certificate of {node.name} has expired" in node.log_path.read_text()
+
+
 def test_a_local_cluster_renews_its_workers_but_undoes_no_revocation(tmp_path):
     options = {"data_directory": tmp_path / "cluster", "worker_certificate_lifetime_days": 6 / DAY_S}
     with privmm.LocalCluster(4, 1, shards_per_coordinator=1, **options) as cluster:

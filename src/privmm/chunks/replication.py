@@ -114,7 +114,9 @@ class ChunkReplicator(ChunkTransfer):
             missing_count = max(0, self.copy_count - len(holders))
             if frame.size <= SMALL_FRAME_BYTES and not preferred:  # Large frames must fill the disks evenly.
                 candidates = self.router.demote_slow_peers("PUT", candidates, missing_count)
-            new_holders = await self.router.run_hedged(description, candidates, write_copy, missing_count)
+            new_holders = await self.router.run_hedged(
+                description, candidates, write_copy, missing_count, frame.size
+            )
         return (*holders, *new_holders)
 
     async def restore_frame(self, chunk_id: str, frame: Frame) -> tuple[str, ...]:

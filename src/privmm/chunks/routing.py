@@ -1,7 +1,8 @@
 """Chooses the coordinators for a chunk request, and hedges against those that stop responding.
 
-A request is hedged when its shard stops answering probes, not when it is slow: behind a saturated disk,
-a second request would only add to the load.
+A request is hedged when its shard stops answering probes, not when it is slow: behind a saturated disk or
+link, a second request would only add to the load. The exception is a transfer that a later one to another
+coordinator has overtaken by far.
 """
 
 import asyncio
@@ -9,7 +10,7 @@ import contextlib
 import math
 import random
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Collection, Coroutine, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
@@ -32,6 +33,8 @@ SUSPICION_DURATION_S = 10.0
 MIN_SLOW_LATENCY_S, SLOW_LATENCY_FACTOR = 0.25, 4.0
 LATENCY_LIFETIME_S = 30.0
 """A peer that was slow then gets one request, which shows whether it has been repaired."""
+SLOW_BYTES_PER_SECOND, SLOW_TRANSFER_FACTOR = 30e6 / 8, 10.0
+"""A large transfer is slow below this rate, if a later one to another peer was this many times as fast."""
 _NO_LATENCIES = (0.0, 0.0, 0.0)
 _CHECK_INTERVAL_S = 0.2
 _generator = random.SystemRandom()
@@ -55,6 +58,8 @@ class Peer:
     chosen_at: float = field(default_factory=lambda: -_generator.random())
     suspected_until: float = 0.0
     """Until then, the peer is the last choice."""
+    slow_until: float = 0.0
+    """Until then, the peer counts as one of the router's `slow_peers`."""
     answered_at: float = 0.0
     """When any request to the peer last made progress, or a probe was answered."""
     request_count: int = field(default_factory=lambda: _generator.randrange(1 << 16))
@@ -78,6 +83,7 @@ class Peer:
 @dataclass
 class Attempt:
     peer: Peer
+    started_at: float = field(default_factory=time.monotonic)
     progressed_at: float = field(default_factory=time.monotonic)
     probed_at: float = 0.0
     """When the shard last answered a probe."""
@@ -110,6 +116,8 @@ class ChunkRouter:
         """Those whose own link is the limit. They are the last choice, and their requests are hedged."""
         self._latencies: dict[tuple[str, str], tuple[float, float, float]] = {}
         """By method and coordinator: the durations of its last two small requests, and when they expire."""
+        self._transfers = deque[tuple[Peer, float, float]](maxlen=64)
+        """The last large transfers that succeeded: the peer, the start time and the bytes per second."""
         self.blocked_requests: set[object] = set()
         """Those that have no candidate left, and cannot succeed without an overdue attempt."""
         self.set_coordinators([])
@@ -126,7 +134,7 @@ class ChunkRouter:
         return sorted(
             self.peers.values(),
             key=lambda peer: (
-                peer.record.name in self.slow_peers,
+                self._is_slow(peer),
                 peer.suspected_until > now,
                 peer.record.name not in preferred,
                 peer.chosen_at,
@@ -158,6 +166,7 @@ class ChunkRouter:
         candidates: Sequence[Peer],
         request: Callable[[Attempt], Coroutine[Any, Any, T]],
         required_count: int = 1,
+        size_bytes: int = 0,
     ) -> dict[str, T]:
         """Return the results of `request` on `required_count` distinct candidates, by coordinator name."""
         if len(candidates) < required_count:
@@ -196,7 +205,8 @@ class ChunkRouter:
                     try:
                         if not task.done():
                             self._check_progress(attempt)
-                            attempt.is_hedged |= name in self.slow_peers and bool(queue)
+                            self._check_rate(attempt, size_bytes)
+                            attempt.is_hedged |= self._is_slow(peer) and bool(queue)
                             if attempt.answering_shard_index is not None and attempt.is_silent:
                                 task.cancel()
                                 del running[task]
@@ -205,6 +215,9 @@ class ChunkRouter:
                             continue
                         results[name] = task.result()
                         peer.suspected_until = 0.0
+                        if size_bytes > SMALL_FRAME_BYTES and not (self._local and name == self._local.name):
+                            rate = size_bytes / (time.monotonic() - attempt.started_at)
+                            self._transfers.append((peer, attempt.started_at, rate))
                     except InvalidInputError:
                         raise
                     except (PrivmmError, OSError, aiohttp.ClientError) as error:
@@ -223,6 +236,21 @@ class ChunkRouter:
                 if not task.cancel() and not task.cancelled():
                     task.exception()
         return dict(list(results.items())[:required_count])
+
+    def _is_slow(self, peer: Peer) -> bool:
+        return peer.record.name in self.slow_peers or peer.slow_until > time.monotonic()
+
+    def _check_rate(self, attempt: Attempt, size_bytes: int) -> None:
+        """Mark the peer of an overtaken transfer as slow. A shared bottleneck delays the later ones too."""
+        now = time.monotonic()
+        elapsed_s = now - attempt.started_at
+        if size_bytes > SMALL_FRAME_BYTES and elapsed_s > max(
+            HEDGE_DELAY_S, size_bytes / SLOW_BYTES_PER_SECOND
+        ):
+            min_rate = SLOW_TRANSFER_FACTOR * size_bytes / elapsed_s
+            for peer, started_at, rate in self._transfers:
+                if peer is not attempt.peer and started_at > attempt.started_at and rate > min_rate:
+                    attempt.peer.slow_until, peer.slow_until = now + LATENCY_LIFETIME_S, 0.0
 
     def _check_progress(self, attempt: Attempt) -> None:
         """Mark `attempt` as hedged if it is overdue, or raise ClusterUnavailableError to abandon it."""

@@ -110,7 +110,9 @@ class ChunkTransfer:
             records = [peer.record for peer in self.router.peers.values() if not peer.record.is_retiring]
             records = [record for record in records if record.endpoint.host in preferred_hosts] or records
             candidates = self._order_candidates("PUT", [record.name for record in records], frame.size)
-            receipts = await self.router.run_hedged("upload a chunk", candidates, upload)
+            receipts = await self.router.run_hedged(
+                "upload a chunk", candidates, upload, size_bytes=frame.size
+            )
         return receipts.popitem()[1]
 
     async def read_region(

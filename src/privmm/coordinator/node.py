@@ -24,7 +24,11 @@ from privmm.coordinator.control.membership.erasure import (
     wait_for_revocation,
 )
 from privmm.coordinator.control.membership.evacuation import Evacuator
-from privmm.coordinator.control.membership.registration import Membership, check_name_is_unique
+from privmm.coordinator.control.membership.registration import (
+    Membership,
+    check_name_is_unique,
+    raise_at_expiry,
+)
 from privmm.coordinator.control.membership.resignation import resign_without_store
 from privmm.coordinator.control.supervisor import Supervisor
 from privmm.coordinator.serving import serve_application
@@ -82,6 +86,7 @@ async def serve_coordinator(
             witness.run(),
             wait_for_erasure_request(config, catalog, evacuator, preserver),
             wait_for_revocation(config, catalog),
+            raise_at_expiry(config),
         )
         check_not_revoked(config, catalog)
         if catalog.get(ErasureRecord, config.name):

@@ -17,7 +17,12 @@ from privmm.metadata.backup_records import RestoreRecord, is_restoring
 from privmm.metadata.catalog import Catalog, RecordKey
 from privmm.metadata.records import CoordinatorRecord, LivenessRecord, Record, RetirementRecord
 from privmm.metadata.store import retry_until_available
-from privmm.protocol.identity import fetch_server_certificate, get_certificate_identity, load_certificate
+from privmm.protocol.identity import (
+    fetch_server_certificate,
+    get_certificate_identity,
+    load_certificate,
+    load_identity,
+)
 from privmm.runtime import run_until_stopped
 
 STARTUP_TIMEOUT_S = 4.0
@@ -29,6 +34,7 @@ IDLE_RENEWALS_PER_TTL = 4
 RETRY_DELAY_S = 0.1
 REVOCATION_TIMEOUT_S = 1.0
 PROBE_CONNECTION_LIFETIME_S = 10.0
+EXPIRY_CHECK_INTERVAL_S = 10.0
 UNREGISTERED_REVISION = -1
 
 logger = logging.getLogger(__name__)
@@ -66,6 +72,18 @@ async def check_name_is_unique(config: CoordinatorConfig, catalog: Catalog) -> N
             "later, delete that name from the cluster.json that added it, and add it again with "
             "`privmm coordinator add --name` and an unused name. Do not retire it: that erases the other"
         )
+
+
+async def raise_at_expiry(config: CoordinatorConfig) -> None:
+    """Nobody reaches an expired coordinator, but its open connections to etcd would keep it registered."""
+    expires_at = load_identity(config.credential_directory).expires_at
+    while time.time() < expires_at:
+        await asyncio.sleep(min(EXPIRY_CHECK_INTERVAL_S, expires_at - time.time()))
+        with contextlib.suppress(InvalidInputError):  # A renewal may be half copied.
+            expires_at = load_identity(config.credential_directory).expires_at
+    raise InvalidInputError(
+        f"the certificate of {config.name} has expired: renew it with `privmm credential renew`, and start it"
+    )
 
 
 class Membership:
