@@ -12,6 +12,7 @@ from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
 from privmm.coordinator.shard.collection import Phase
+from privmm.machine import count_cores
 from privmm.planning.cost_model import WORKER_CPU_S_PER_BYTE
 from privmm.protocol.specs import get_piece_size
 from privmm.testing.simulator.adversary import Adversary, draw_rules
@@ -165,7 +166,7 @@ def run_seed(seed):
 
 def main():
     seeds, counts, ratios = range(*map(int, sys.argv[1:])), collections.Counter(), []
-    with ProcessPoolExecutor() as pool:
+    with ProcessPoolExecutor(count_cores()) as pool:
         for seed, outcome in zip(seeds, pool.map(run_seed, seeds), strict=True):
             counts.update(outcome.violations)
             ratios.append(outcome.ratio)

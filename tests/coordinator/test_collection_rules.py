@@ -189,6 +189,17 @@ def test_a_shard_whose_own_interpolation_proves_nothing_blames_nobody_and_stops_
     assert cell.open_cell(3).collectors
 
 
+def test_a_collector_under_audit_is_asked_for_no_further_result():
+    cell = Cell().start_audit()
+    other = cell.open_cell(2)
+    for author in cell.authors[:RECOVERY_THRESHOLD]:
+        other.receive_offer(author, Offer(2, 1e8))
+        other.record_author_hashes(author, [HASH] * 2)
+        for collector in other.collectors:
+            other.record_collector_hashes(collector, {author.key: HASH})
+    assert other.is_ready
+
+
 def test_another_collector_cannot_end_an_audit_by_leaving():
     cell = Cell().start_audit()
     cell.collectors[1].is_active = False

@@ -128,6 +128,10 @@ class CollectedCell:
     def is_ready(self) -> bool:
         return self.phase is Phase.GATHERING and self.pieces.is_full and self.pieces.verifier is not None
 
+    @property
+    def audited_collectors(self) -> list[CollectorRecord]:
+        return [self.collectors[self._audit.prime_index]] if self._audit else []
+
     def list_pad_keys(self) -> dict[int, bytes]:
         return {point: author.pad_key for point, author in self.used_authors.items()}
 
@@ -199,7 +203,7 @@ class CollectedCell:
         if self.phase in (Phase.CHECKING, Phase.DONE):
             return
         # No other collector's failure ends an audit, or it could save an accomplice from exclusion.
-        collectors = [self.collectors[self._audit.prime_index]] if self._audit else self.collectors
+        collectors = self.audited_collectors or self.collectors
         if not all(self._table.has_role(collector.session) for collector in collectors):
             self.open_collections()
             return

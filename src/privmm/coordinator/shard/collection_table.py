@@ -227,8 +227,10 @@ class CollectionTable:
         return has_honest_majority(count_names(keys), self.timing.malicious_count)
 
     def _request_results(self) -> None:
+        """A collector under audit gets no further request, which it or one of its authors would spoil too."""
         cells = self.cells.values()
-        ready = [cell for cell in cells if cell.is_ready]
+        audited = {collector.session for cell in cells for collector in cell.audited_collectors}
+        ready = [c for c in cells if c.is_ready and audited.isdisjoint(item.session for item in c.collectors)]
         for cell in sorted(ready, key=lambda cell: (cell.command.size_class, cell.command.cell_id)):
             sizes = [
                 other.result_bytes

@@ -18,7 +18,7 @@ _SAMPLE_COUNT = 15
 """Collectors are drawn at random from an honest majority, which a sample this large rarely lacks."""
 _MAX_REPLY_COUNT = 512
 _MAX_S_PER_BYTE = 1e-5
-"""Bounds what such a majority can cause. The bound is lower with fewer samples, where one is more likely."""
+"""Bounds what a malicious majority can cause. The bound is lower with few samples, where one is likelier."""
 _FRAME_BYTES = 1 << 20
 """Of a Result. A worker's other messages may wait behind one, and a much smaller reply is mostly latency."""
 _INITIAL_PUSH_LATENCY_S, _MAX_PUSH_LATENCY_S = 0.5, 4.0
@@ -88,18 +88,19 @@ class CollectorTiming:
     def get_usual_s(self, size_bytes: float, started_at: float, now: float) -> float:
         """Return the time of `size_bytes` at the median rate of replies, for a wait since `started_at`.
 
-        The age of an unfinished reply is only a lower bound, so the samples are at least half as old as the
-        wait. Otherwise a burst of new requests would make all older replies late.
+        The time of an unfinished or abandoned reply is only a lower bound, so the samples are at least half
+        as old as the wait. Otherwise a burst of new requests would make all older replies late.
         """
         samples: dict[str, float] = {}
         for name, reply in self._replies:
-            if 2 * reply.started_at <= started_at + now and 4 * reply.size_bytes >= min(
-                size_bytes, _FRAME_BYTES
-            ):
-                samples.setdefault(name, (min(now, reply.ended_at) - reply.started_at) / reply.due_bytes)
+            elapsed_s = min(now, reply.ended_at) - reply.started_at
+            age_s = elapsed_s if reply.expected_sizes else now - reply.started_at
+            if 2 * age_s >= now - started_at and 4 * reply.size_bytes >= min(size_bytes, _FRAME_BYTES):
+                samples.setdefault(name, elapsed_s / reply.due_bytes)
             if len(samples) == _SAMPLE_COUNT:
                 break
-        max_s_per_byte = _MAX_S_PER_BYTE * (len(samples) / _SAMPLE_COUNT) ** 2
+        is_trusted = has_honest_majority(len(samples), self.malicious_count)
+        max_s_per_byte = _MAX_S_PER_BYTE * (1.0 if is_trusted else (len(samples) / _SAMPLE_COUNT) ** 2)
         return size_bytes * min(statistics.median_low(samples.values() or [0.0]), max_s_per_byte)
 
     def get_reply_deadline(self, reply: Reply, now: float) -> float:
