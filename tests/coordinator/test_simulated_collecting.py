@@ -240,7 +240,7 @@ def test_no_collector_is_late_when_the_link_becomes_slow_for_all():
 def test_the_clock_of_the_timeouts_skips_a_pause_of_the_shard_and_never_goes_back():
     actions = Mock(**{"get_time.return_value": 100.0})
     table = collection_table.CollectionTable(actions, Mock(), {}, Mock())
-    table.cells[0] = cell = Mock(is_ready=False, audited_collectors=[])
+    table.cells[0] = cell = Mock(is_ready=False, collectors=[], audited_collectors=[])
     table._schedule_check()
     started_at, actions.get_time.return_value = table.get_time(), 130.0
     resumed_at = table.get_time()

@@ -26,9 +26,7 @@ def test_slow_shard_costs_no_more_than_its_absence(slowdown):
     assert create_cluster([20 * slowdown, 20, 20]).run_jobs(jobs) <= 1.25 * two_shards_s
 
 
-@pytest.mark.parametrize(
-    "uplink_bytes_per_second", [2e7, expect_failure(1.5e6, "the collectors' timeouts ignore the link's rate")]
-)
+@pytest.mark.parametrize("uplink_bytes_per_second", [2e7, 1.5e6])
 def test_peer_paths_are_no_slower_than_the_direct_path_behind_a_thin_uplink(uplink_bytes_per_second):
     direct_s, peers_s = (
         SimulatedCluster(
@@ -79,9 +77,7 @@ def test_weights_beyond_the_cache_at_most_double_the_share_bytes(shape):
     assert sizes_bytes[1] <= 2 * sizes_bytes[0]
 
 
-@pytest.mark.parametrize(
-    "data_path", ["direct", expect_failure("peers", "a healthy job is reported as stalled")]
-)
+@pytest.mark.parametrize("data_path", ["direct", "peers"])
 def test_healthy_slow_fleet_reports_no_stall(data_path, monkeypatch):
     """The leader shows such a report as "too few honest answers"."""
     cluster = SimulatedCluster(Settings(2, 3, data_path=data_path), [SimulatedProfile(1e7, 5e7)] * 20)

@@ -283,3 +283,12 @@ def test_only_a_tested_part_excuses_a_workers_interruptions():
     assert all(histories[key].is_unreliable for key in harness.keys)
     harness.send_event(events.CellClosed(cell_id))
     assert [key for key in harness.keys if histories[key].is_unreliable] == [spare_key]
+
+
+def test_a_piece_from_a_further_connection_ends_the_task_of_its_name():
+    """Otherwise the cell would count the piece, and still expect it."""
+    harness = Harness(has_peer_port=True)
+    harness.add_job("j", paths=COLLECTED)
+    key, cell = harness.list_assignees()[0], harness.scheduler.window.cells[harness.cell_ids[0]]
+    harness.deliver_pieces([f"{key}/other"])
+    assert len(cell.latencies_s) + len(cell.assignments) == RECOVERY_THRESHOLD

@@ -143,6 +143,7 @@ class Fleet:
         """Of the median worker."""
         self.max_malicious_count = 0
         self._workers_by_index: dict[int, FleetWorker] = {}
+        self._workers_by_name: dict[str, FleetWorker] = {}
         self._free_indexes: list[int] = []
         """A heap of the indexes that departed workers have left."""
         self._workers_by_point: dict[object, WorkerSet] = {}
@@ -161,6 +162,7 @@ class Fleet:
         index = heapq.heappop(self._free_indexes) if self._free_indexes else len(self.workers)
         worker = FleetWorker(key, index, status, point, self.histories[get_worker_name(key)])
         self.workers[key] = self._workers_by_index[index] = worker
+        self._workers_by_name[get_worker_name(key)] = worker
         self._group_point(worker.point, self._workers_by_point.get(worker.point, NO_WORKERS) | worker.as_set)
         for shard in self.shards.values():
             shard.workers = shard.workers.with_membership(worker, key in shard.worker_keys)
@@ -168,6 +170,7 @@ class Fleet:
 
     def remove_worker(self, worker: FleetWorker) -> None:
         del self.workers[worker.key], self._workers_by_index[worker.index]
+        self._workers_by_name.pop(get_worker_name(worker.key), None)
         heapq.heappush(self._free_indexes, worker.index)
         self.usable -= worker.as_set
         self.overdue -= worker.as_set
@@ -225,6 +228,10 @@ class Fleet:
     def may_blame_worker(self) -> bool:
         """If much of the fleet is overdue already, the cause is on the trusted side."""
         return len(self.overdue) < tuning.MAX_OVERDUE_FRACTION * len(self.workers)
+
+    def find_author(self, key: str) -> FleetWorker | None:
+        """A shard takes a piece on any connection of a name, and it counts for that name's point."""
+        return self.workers.get(key) or self._workers_by_name.get(get_worker_name(key))
 
     def find_workers(self, keys: Iterable[str]) -> WorkerSet:
         return WorkerSet.from_workers(filter(None, map(self.workers.get, keys)))

@@ -256,7 +256,7 @@ class EventHandlers:
             return
         cell.is_backlogged = event.is_backlogged
         for key, is_pushing in event.push_states.items():
-            if (author := self._fleet.workers.get(key)) and (assignment := cell.assignments.get(author)):
+            if (author := self._fleet.find_author(key)) and (assignment := cell.assignments.get(author)):
                 assignment.is_pushing = is_pushing
                 assignment.assigned_at = assignment.assigned_at if is_pushing else now
         accepted_keys, duplicate_keys = event.accepted_keys, event.duplicate_keys
@@ -264,10 +264,10 @@ class EventHandlers:
             counters = self._traffic[cell.job.spec.run.run_id]
             counters.accepted_piece_count += len(accepted_keys)
             counters.received_bytes += (len(accepted_keys) + len(duplicate_keys)) * cell.piece_bytes
-        for worker in map(self._fleet.workers.get, accepted_keys):
+        for worker in map(self._fleet.find_author, accepted_keys):
             self._count_piece(cell, self._finish_task(cell, worker, now) if worker else 0.0, now)
         is_complete = len(cell.latencies_s) >= cell.recovery_threshold
-        for worker in filter(None, map(self._fleet.workers.get, duplicate_keys)):
+        for worker in filter(None, map(self._fleet.find_author, duplicate_keys)):
             # A piece beyond the Rth shows that its worker answers. One at a delivered point shows nothing.
             if is_complete and worker not in cell.delivered:
                 self._finish_task(cell, worker, now)
@@ -275,7 +275,7 @@ class EventHandlers:
             elif worker in cell.assignments:
                 self._queues.end_task(cell, worker)
         for key in (*accepted_keys, *duplicate_keys) if cell.task.is_collected else ():
-            if worker := self._fleet.workers.get(key):
+            if worker := self._fleet.find_author(key):
                 cell.author_points[key] = worker.point
                 self._queues.retain_piece(cell, worker)
         if is_complete:
@@ -313,7 +313,7 @@ class EventHandlers:
         if cell := self._window.cells.get(event.cell_id):
             if cell.task.is_collected:
                 self._traffic[cell.job.spec.run.run_id].accepted_piece_count += cell.recovery_threshold
-            for worker in filter(None, map(self._fleet.workers.get, cell.author_points)):
+            for worker in filter(None, map(self._fleet.find_author, cell.author_points)):
                 if worker.point in cell.delivered_points:  # No test has covered a spare part.
                     self._credit_piece(worker)
             self._end_cell(cell)

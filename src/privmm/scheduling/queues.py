@@ -139,7 +139,7 @@ class TaskQueues:
             self._outbox.send_to_workers([worker.key], Cancel(cell.task.cell_id), is_urgent=False)
 
     def release_pieces(self, cell: Cell) -> None:
-        workers = filter(None, map(self._fleet.workers.get, cell.author_points))
+        workers = dict.fromkeys(filter(None, map(self._fleet.find_author, cell.author_points)))
         if authors := [worker for worker in workers if cell in self._queues[worker].retained_cells]:
             self._outbox.send_to_workers([w.key for w in authors], Cancel(cell.task.cell_id), is_urgent=False)
         for worker in authors:

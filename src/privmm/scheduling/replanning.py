@@ -44,7 +44,9 @@ class PlanReviewer:
         elif cell.progressed_at < (silent_since := now - self._get_timeout(cell)):
             is_first = cell is self._window.incomplete[0]
             is_first_served = is_first and bool(cell.latencies_s)
-            is_silent = self._is_fleet_silent(cell, silent_since)
+            # Holders that are busy with more urgent cells have had no chance to answer this one.
+            unasked = (workers & cell.a.holders.held & cell.b.holders.held) - cell.assigned - fleet.overdue
+            is_silent = (is_first or not unasked) and self._is_fleet_silent(cell, silent_since)
             is_long = now - cell.progressed_at >= tuning.TRANSFER_TIMEOUT_S
             # On a busy fleet the pieces are on their way, and a repeated task would be computed twice.
             if (is_silent and cell.latencies_s) or (is_long and (is_silent or is_first)):

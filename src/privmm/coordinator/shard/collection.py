@@ -129,6 +129,11 @@ class CollectedCell:
         return self.phase is Phase.GATHERING and self.pieces.is_full and self.pieces.verifier is not None
 
     @property
+    def pending_transfer_s(self) -> float:
+        """The time of the parts that each collector awaits, on its link."""
+        return self._transfer_s * len(self._pending) / self.code.recovery_threshold
+
+    @property
     def audited_collectors(self) -> list[CollectorRecord]:
         return [self.collectors[self._audit.prime_index]] if self._audit else []
 
@@ -197,7 +202,8 @@ class CollectedCell:
 
     def get_push_timeout_s(self, now: float) -> float:
         started_at = min((author.forwarded_at for author in self._pending.values()), default=now)
-        return self._timing.get_push_timeout_s(self._transfer_s, started_at, now)
+        transfers_s = (self._table.transfers_s[collector.session] for collector in self.collectors)
+        return self._timing.get_push_timeout_s(max((self._transfer_s, *transfers_s)), started_at, now)
 
     def check_deadlines(self, now: float) -> None:
         if self.phase in (Phase.CHECKING, Phase.DONE):

@@ -86,6 +86,8 @@ class CollectionTable:
         """With the collection's prime index."""
         self._failed_pushes = defaultdict[str, set[str]](set)
         """By collector key: the keys of the authors whose last push to it has failed."""
+        self.transfers_s = defaultdict[CollectingSession, float](float)
+        """By collector: the `pending_transfer_s` of all its cells, which share its link."""
         self.timing = CollectorTiming()
         self._has_timer, self._check_at, self._paused_s = False, 0.0, 0.0
         self._pauses, self._pauses_received_at = RolePauses({}, {}), 0.0
@@ -254,6 +256,10 @@ class CollectionTable:
             self._schedule_check()
 
     def _check_cells(self) -> None:
+        self.transfers_s.clear()
+        for cell in self.cells.values():
+            for collector in cell.collectors:
+                self.transfers_s[collector.session] += cell.pending_transfer_s
         for cell_id, cell in self.cells.items():
             cell.check_deadlines(self.get_time())
             self.receiver.note_backlog(cell_id)

@@ -99,9 +99,11 @@ class CollectorTiming:
                 samples.setdefault(name, elapsed_s / reply.due_bytes)
             if len(samples) == _SAMPLE_COUNT:
                 break
-        is_trusted = has_honest_majority(len(samples), self.malicious_count)
-        max_s_per_byte = _MAX_S_PER_BYTE * (1.0 if is_trusted else (len(samples) / _SAMPLE_COUNT) ** 2)
-        return size_bytes * min(statistics.median_low(samples.values() or [0.0]), max_s_per_byte)
+        values = sorted(samples.values())
+        # Without as many of the slowest as may be malicious, no sample exceeds every honest one.
+        honest_s_per_byte = max(values[: max(0, len(values) - self.malicious_count)], default=0.0)
+        max_s_per_byte = max(honest_s_per_byte, _MAX_S_PER_BYTE * (len(values) / _SAMPLE_COUNT) ** 2)
+        return size_bytes * min(statistics.median_low(values or [0.0]), max_s_per_byte, _MAX_S_PER_BYTE)
 
     def get_reply_deadline(self, reply: Reply, now: float) -> float:
         """Return when the next payload of `reply` is due."""
