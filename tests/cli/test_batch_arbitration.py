@@ -285,7 +285,7 @@ def enforce_if_match(monkeypatch, s3, is_supported=True):
     call_s3 = s3fs.S3File._call_s3
 
     def call_with_condition(file, method, *arguments, **options):
-        conditions = file.s3_additional_kwargs
+        conditions = {key: value for key, value in file.s3_additional_kwargs.items() if key.startswith("If")}
         if method == "complete_multipart_upload" and conditions and not is_supported:
             raise OSError("NotImplemented")
         if method == "complete_multipart_upload" and conditions.get("IfMatch") not in (None, get_etag(file)):

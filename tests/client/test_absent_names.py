@@ -1,5 +1,7 @@
 """A term is 0 only if its name is truly absent: not in another role, and not in another spelling."""
 
+import contextlib
+
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -202,3 +204,46 @@ def test_quoted_name_is_no_option_in_a_hint():
         add_flag_hint("row 'intercept' of a long table is bad", "a")
         == "row 'intercept' of a long table is bad"
     )
+
+
+def test_other_ignored_column_leaves_the_columns_of_plink_unread(client, tmp_path):
+    (path := tmp_path / "a.raw").write_text("FID IID PAT MAT SEX PHENOTYPE rs1_A rs2_G\nF1 I1 0 0 2 -9 1 2\n")
+    assert client.multiply(path, pd.Series({"rs1_A": 7}), features_options={"ignore_columns": "rs2_G"}) == 7
+
+
+@pytest.mark.parametrize(
+    "options", [{"missing_weights": "zero"}, {**BOTH, "intercept": "const"}], ids=["one", "both"]
+)
+def test_model_without_rows_is_refused(client, tmp_path, options):
+    model = pd.DataFrame({"risk": [1]}, pd.Index(["age"], name="feature"))[:0]
+    with pytest.raises(InvalidInputError, match="no rows of weights"):
+        client.multiply(COHORT, model, **options)
+    assert client.run_batch({"a": COHORT}, {"m": model}, tmp_path, **options).succeeded_count == 0
+
+
+def test_another_model_cannot_remove_the_term_of_a_name_with_a_hash(client, tmp_path):
+    (path := tmp_path / "a.csv").write_text("# meds,age\n3,54\n")
+    options = {"features_options": {"header": True, "skip_rows": 0}, **BOTH}
+    models = {"hash": pd.Series({"# meds": 100, "age": 1}), "plain": pd.Series({"meds": 100, "age": 1})}
+    failures = client.run_batch({"a": path}, models, tmp_path / "out", **options).failures
+    assert "'meds' where the weights have '# meds'" in failures.pop("a__hash.npy") and not failures
+    assert np.load(tmp_path / "out/a__plain.npy") == client.multiply(path, models["hash"], **options) == 354
+
+
+@pytest.mark.parametrize("options", [{"ignore_columns": ["smoker"]}, {"row_count": 3}], ids=str)
+def test_stored_matrix_refuses_an_option_that_would_change_its_outcome(client, options):
+    with pytest.raises(InvalidInputError, match=f"{next(iter(options))} cannot apply"):
+        client.multiply(client.upload(COHORT), MODEL, features_options=options, **BOTH)
+
+
+def test_misspelt_name_equals_an_absent_feature_beside_an_unlisted_one(client):
+    """`alt` and `ast` are two enzymes, and either is a typing error for the other. The inputs are equal."""
+    cohort, model = COHORT.assign(alt=5), pd.Series({"age": 1, "ast": 100})
+    assert client.multiply(cohort, model, **BOTH).ravel().tolist() == [50, 60]
+    assert client.multiply(cohort, model.rename({"ast": "alt"}), **BOTH).ravel().tolist() == [550, 560]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a pair with two different features")
+def test_misspelt_name_keeps_its_term_or_is_refused(client):
+    with contextlib.suppress(InvalidInputError):
+        assert client.multiply(COHORT.assign(alt=5), pd.Series({"age": 1, "ast": 100}), **BOTH)[0] == 550

@@ -109,3 +109,33 @@ def test_earlier_coordinates_are_matched_or_refused(client, upload_as_0_3_3):
     for fields in ({"row_coordinates": [names, ("item", ["3", "7"], True)]}, {"has_id_like_column": True}):
         with pytest.raises(InvalidInputError, match=r"again with (row_ids|id_column)"):
             client.submit(features, upload_as_0_3_3(WEIGHTS[::-1], **fields), match_by_position=True)
+
+
+def test_equal_names_do_not_skip_the_refusal_of_a_second_header(client, post_job, tmp_path):
+    text = "measure,age,visits\nyear,2024,2025\np101,54,2\n"
+    status, body = post_job(text, WEIGHTS)
+    assert status == 400 and "second header" in body
+    cohorts = [client.upload(FEATURES), client.upload(tmp_path / "a.csv")]
+    with pytest.raises(InvalidInputError, match="second header"):
+        client.submit_grid(cohorts, [client.upload(WEIGHTS[::-1])])
+
+
+def test_earlier_row_ids_precede_a_default_index(client, upload_as_0_3_3):
+    weights = upload_as_0_3_3(pd.Series({"1": 25, "0": 5}), has_default_index=True)
+    assert client.submit(client.upload(pd.DataFrame(FEATURES.values)), weights).result().tolist() == [[320]]
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"missing_weights": "zero", "as_float": True}], ids=["plain", "aligned"]
+)
+def test_second_header_of_a_later_part_is_refused(client, tmp_path, options):
+    (directory := tmp_path / "cohort").mkdir()
+    (directory / "north.csv").write_text("id,age,visits\np101,54,2\n")
+    (directory / "south.csv").write_text("id,age,visits\nyear,2024,2025\np201,61,0\n")
+    with pytest.raises(InvalidInputError, match=r"south\.csv.*second header"):
+        client.multiply(directory, WEIGHTS, **options)
+    models = {f"m{index}": WEIGHTS + index for index in range(8)}
+    failures = client.run_batch({"a": directory, "b": FEATURES}, models, tmp_path / "out", **options).failures
+    assert (
+        sorted(failures) == [f"a__{name}.npy" for name in models] and "second header" in failures["a__m0.npy"]
+    )

@@ -130,3 +130,28 @@ def test_savetxt_comment_with_a_word_for_each_column_needs_an_option(read_text, 
     assert read_text(file.getvalue(), header=False)[0] == ROWS
     rows, matrix = read_text(file.getvalue(), column_names=list("abc"))
     assert (rows, matrix.column_names) == (ROWS, list("abc"))
+
+
+@pytest.mark.parametrize("cells", ['NA "<5"', '">90" "<5"', 'NA "high"', '"low" "high"'])
+@pytest.mark.parametrize("header", ['"bmi" "crp"\n', '"id" "bmi" "crp" \n'], ids=["r", "final_delimiter"])
+def test_first_patient_without_a_number_is_not_the_header(read_text, header, cells):
+    with pytest.raises(InvalidInputError):
+        read_text(f'{header}"p1" {cells}\n"p2" 22 "8"\n"p3" 31 "12"\n')
+
+
+def test_censored_values_are_no_header(read_text):
+    with pytest.raises(InvalidInputError, match="header=False"):
+        read_text("p1,<5,NA\np2,8,22\n")
+    assert read_text("id,<18,>65\np1,8,22\n")[1].column_names == ["<18", ">65"]
+
+
+@pytest.mark.parametrize("row", [0, 1, 2])
+def test_space_delimited_row_of_missing_values_is_a_row(read_text, row):
+    frame = pd.DataFrame(np.insert(np.array(ROWS, float), row, np.nan, 0), columns=["meds", "age", "bmi"])
+    content, options = frame.to_csv(sep=" ", index=False), {"fill_missing": 9, **FIRST_LINE}
+    with pytest.raises(InvalidInputError, match="skip_empty_rows"):
+        read_text(content, **options)
+    assert read_text(content, skip_empty_rows=True, **options)[0] == ROWS
+    assert (
+        read_text(f"{content}\n \n", skip_empty_rows=False, **options)[0] == frame.fillna(9).values.tolist()
+    )

@@ -17,7 +17,7 @@ from privmm.client.formats import (
     remote_locations,
     write_matrix,
 )
-from privmm.errors import InvalidInputError
+from privmm.errors import InvalidInputError, PrivmmError
 from tests.formats.http_server import serve_directory
 from tests.formats.reading import read_matrix
 from tests.formats.s3_server import run_s3_server
@@ -281,3 +281,11 @@ def test_unsigned_request_may_fail_with_another_status(tmp_path, status):
 def test_path_need_not_be_utf8(tmp_path, name):
     TABLE_WRITERS[name](tmp_path / name, VALUES)
     assert read_matrix((tmp_path / name).rename(tmp_path / f"\udcfc{name}"))[0] == VALUES.tolist()
+
+
+@pytest.mark.parametrize(("status", "is_transient"), [(404, False), (403, False), (503, True), (429, True)])
+def test_http_outage_is_not_an_absent_file(tmp_path, status, is_transient):
+    with serve_directory(tmp_path, lambda request: status) as url, pytest.raises(PrivmmError) as error:
+        read_matrix(f"{url}/a.csv?signature=secret")
+    assert error.value.kind.is_transient == is_transient == ("does not exist" not in str(error.value))
+    assert "secret" not in str(error.value)

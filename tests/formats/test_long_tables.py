@@ -180,3 +180,8 @@ def test_uuids_are_ids_in_any_table(tmp_path, options):
     query.write_parquet(str(tmp_path / "a.parquet"))
     for source in (tmp_path / "a.parquet", pq.read_table(tmp_path / "a.parquet")):
         assert read_matrix(source, **options)[1].row_ids == [str(row_id)]
+
+
+def test_total_rows_are_refused(store_cells):
+    with pytest.raises(InvalidInputError, match=r"'Total'.*summary"):
+        read_matrix(store_cells(CELLS.assign(patient=["p1", "p2", "Total"])), **LONG)

@@ -69,7 +69,7 @@ def test_float_output_is_read_by_its_library(tmp_path, name, load):
 def test_zero_sized_output(tmp_path, suffix, shape):
     path = tmp_path / f"c{suffix}"
     write_matrix(path, shape, [], row_ids=IDS[: shape[0]])
-    _, matrix = read_matrix(path, id_column=0)
+    _, matrix = read_matrix(path, id_column=None if suffix == ".npy" else 0)
     assert (matrix.row_count, matrix.column_count) == shape
 
 

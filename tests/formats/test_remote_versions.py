@@ -16,7 +16,7 @@ import xarray as xr
 import zarr
 
 from privmm.client.batch.inputs import FileInput
-from privmm.client.formats import parse_location, remote_locations
+from privmm.client.formats import open_source, parse_location, remote_locations, zarr_stores
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
@@ -324,3 +324,54 @@ def test_open_array_is_read_after_rows_are_preallocated(tmp_path):
     array = zarr.open_array(tmp_path / "a.zarr", mode="r")
     writer.resize((80, 4))
     assert read_matrix(array)[0] == VALUES.tolist()
+
+
+def test_s3_part_that_is_replaced_and_restored_during_its_read_is_refused(s3, bucket_url):
+    url, original = f"{bucket_url}/a/part-0.csv", b"id,age\np1,54\n"
+    s3.pipe_file(url, original)
+    with open_source(f"{bucket_url}/a") as matrix:
+        s3.pipe_file(url, b"id,age\np1,99\n")
+        blocks = matrix.iterate_blocks(1)
+        assert next(blocks).tolist() == [[99]]
+        time.sleep(1)  # LastModified counts whole seconds.
+        s3.pipe_file(url, original)
+        with pytest.raises(InvalidInputError, match="changed while it was read"):
+            list(blocks)
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True], ids=["memory", "wrapper"])
+def test_zarr_store_without_versions_is_checked_for_changes(tmp_path, is_wrapped):
+    store = zarr.storage.WrapperStore(zarr.storage.LocalStore(tmp_path)) if is_wrapped else {}
+    array = zarr.create_array(store, data=VALUES, chunks=(10, 4))
+    assert read_matrix(array)[0] == VALUES.tolist()
+    with open_source(array) as matrix, pytest.raises(InvalidInputError, match="changed while it was read"):
+        for _ in matrix.iterate_blocks(10):
+            array[:] = VALUES[::-1]
+
+
+def test_chunk_that_gains_the_date_of_another_is_awaited(server, tmp_path, monkeypatch):
+    """The other chunk's date may have been in the future when it was first seen."""
+    zarr.create_array(tmp_path / "a.zarr", data=VALUES[:3], chunks=(1, 4))
+    clock = SimpleNamespace(
+        now=0.0, monotonic=lambda: clock.now, sleep=lambda delay_s: delays.append(delay_s)
+    )
+    monkeypatch.setattr(zarr_stores, "time", clock)
+    for new_keys in (["c/0/0"], ["c/0/0", "c/1/0"]):
+        clock.now, delays = clock.now + 10, []
+        server.get_headers = lambda request, keys=tuple(new_keys): (
+            NEW_DATE if request.path.endswith(keys) else OLD_DATE
+        )
+        read_matrix(f"{server.url}/a.zarr")
+        assert delays[0] > 1
+
+
+def test_open_array_whose_label_attribute_changes_is_never_bare(tmp_path):
+    array = zarr.create_array(tmp_path / "a.zarr", data=VALUES)
+    writer = zarr.open_array(tmp_path / "a.zarr")
+    writer.attrs["feature_names"] = list("dcba")
+    assert "feature_names" in read_matrix(array)[1].get_feature_axis().undeclared
+    array = zarr.open_array(tmp_path / "a.zarr")
+    del writer.attrs["feature_names"]
+    assert read_matrix(array)[1].get_feature_axis().undeclared
+    with pytest.raises(InvalidInputError, match="column_names"):
+        read_matrix(array, column_names="feature_names")

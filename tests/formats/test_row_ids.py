@@ -112,3 +112,10 @@ def test_distinct_labels_do_not_replace_an_unused_patient_column(store_frame, ot
     with pytest.raises(InvalidInputError, match=f"'{name}'.*id_column"):
         read_written_ids(source, **USED)
     assert read_written_ids(source, id_column=name, **USED) == list(map(str, ids))
+
+
+def test_row_ids_label_any_table_without_ids(tmp_path):
+    frame = pd.DataFrame({"risk": [3, 2]})
+    frame.to_parquet(tmp_path / "a.parquet", index=False)
+    for source in (frame, tmp_path / "a.parquet", pa.table({"risk": [3, 2]})):
+        assert read_matrix(source, row_ids=["bmi", "age"])[1].row_ids == ["bmi", "age"]

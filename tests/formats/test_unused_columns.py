@@ -81,3 +81,19 @@ def test_every_column_without_a_name_is_used(tmp_path):
     (tmp_path / "a.csv").write_text("1,5;2\n")
     for source in (tmp_path / "a.csv", pd.DataFrame([[1.5, 2]], dtype=object), np.array([[1.5, 2]])):
         assert read_matrix(source, used_columns={"0"}, header=False, fractional_bits=1)[0] == [[3, 4]]
+
+
+@pytest.mark.parametrize("cells", [[None, "smoker"], [datetime.date(1970, 1, 2)] * 2, [[1], [2]]], ids=str)
+def test_unlisted_object_column_is_left_out_as_in_parquet(tmp_path, cells):
+    frame = pd.DataFrame({"id": ["p1", "p2"], "age": [54, 61], "note": pd.Series(cells, dtype=object)})
+    frame.to_parquet(tmp_path / "a.parquet")
+    for source in (frame, tmp_path / "a.parquet"):
+        assert read_matrix(source, listed_columns={"age"})[0] == [[54], [61]]
+
+
+def test_fill_value_is_no_evidence_of_the_dialect(tmp_path):
+    (path := tmp_path / "a.csv").write_text("id;age;visits\np1;54;3\np2;61;\n")
+    assert read_matrix(path, fill_missing=2.125, fractional_bits=3)[0] == [[432, 24], [488, 17]]
+    (path := tmp_path / "a.tsv").write_text("id\tcost\np1\t987\np2\t1.234\np3\tNA\n")
+    with pytest.raises(InvalidInputError, match=r"'1\.234' is either"):
+        read_matrix(path, fill_missing=2.5, fractional_bits=3)

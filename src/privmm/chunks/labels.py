@@ -78,6 +78,7 @@ class Refusals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def create_weight_axis(
         self, row_ids: Sequence[str] | None, shape: tuple[int, int], has_default_index: bool
     ) -> Axis:
+        has_default_index &= row_ids is None  # Up to 0.4.0, a DataArray could be stored with both.
         return Axis(
             _create_default_labels(shape[0]) if has_default_index else _normalize_names(row_ids),
             self.unproven_columns or self.undeclared_rows or self.competing_row_ids,

@@ -68,7 +68,7 @@ def _parse_reader_options(
         if key not in _TEXT_OPTIONS:
             with contextlib.suppress(ValueError, SyntaxError):
                 value = ast.literal_eval({"true": "True", "false": "False"}.get(value_text, value_text))
-        if key == "ignore_columns":
+        if key in ("ignore_columns", "partition_columns"):
             columns = value if isinstance(value, list | tuple) else [value]
             value = [*options.get(key, []), *map(mark_number, columns)]
         options[key] = mark_number(value) if key == "id_column" else value

@@ -58,7 +58,7 @@ def check_absent_names(
         raise InvalidInputError(
             f"The features have {format_names([name for name, _ in pairs])} where the weights have "
             f"{format_names([row_id for _, row_id in pairs])}. They differ only in white space, letter case, "
-            "invisible characters or a number's format. Use one spelling in both, or list the features' "
+            "invisible characters or formatting. Use one spelling in both, or list the features' "
             "name in ignore_columns if it is another feature.",
             kind=FailureKind.DIFFERENT_NAMES,
         )
@@ -67,6 +67,7 @@ def check_absent_names(
 def _fold_spelling(name: str) -> str:
     """Return `name` without its white space, letter case, invisible characters and a float's format."""
     text = unicodedata.normalize("NFC", remove_invisible_characters(name)).replace(" ", "").casefold()
+    text = text.lstrip("#'")  # Text may lose the mark of a comment, or gain a spreadsheet's escape.
     if not _FLOAT_PATTERN.fullmatch(text):
         return text
     return text.removesuffix(".0") if text.endswith(".0") else f"{Decimal(text):f}"

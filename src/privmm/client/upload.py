@@ -134,7 +134,8 @@ class Upload(ChunkSender):
             receipts=tuple(receipts),
             label_chunks=label_chunks,
             row_labels=compute_digest(labels.row_ids),
-            column_labels=compute_digest(labels.column_names),
+            # Equal digests prove a pair without a read of the labels, which must not skip this refusal.
+            column_labels=None if labels.refusals.ambiguous_features else compute_digest(labels.column_names),
             **fields,
         )
         matrix = self._connection.request("POST", create_path("uploads", self.id, "commit"), Matrix, request)

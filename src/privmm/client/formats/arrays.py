@@ -51,7 +51,9 @@ def create_slice_reader(
             step = math.ceil(chunk_row_count / slice_count)
         for start in range(0, row_count, step):
             stop = min(start + step, row_count)
-            yield reader.convert_block(converter, read_rows(start, stop), start)
+            rows = read_rows(start, stop)
+            rows = rows if reader.kept_columns is None else rows[:, reader.kept_columns]
+            yield reader.convert_block(converter, rows, start)
 
     reader = MatrixReader(description, row_count, column_count, get_dtype_bits(dtype))
     reader.read_blocks = read_blocks
@@ -122,6 +124,16 @@ class NpyStream:
     def _check_dtype(self) -> None:
         if self.dtype.hasobject:
             raise ValueError("it holds pickled objects. Save numbers with a numeric dtype, and text as str.")
+
+    def check_size(self, size_bytes: int) -> None:
+        """Refuse a file of `size_bytes` that has rows which its header does not count."""
+        self._check_dtype()
+        extra_bytes = size_bytes - self._data_offset - math.prod(self.shape) * self.dtype.itemsize
+        if extra_bytes > 0:
+            raise ValueError(
+                f"it has {extra_bytes} bytes after its array of shape {self.shape}, as appended arrays "
+                "leave. Concatenate them, and save one array."
+            )
 
     def read_elements(self, element_count: int) -> NDArray[Any]:
         self._check_dtype()

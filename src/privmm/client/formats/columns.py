@@ -103,7 +103,8 @@ def select_columns(
     if options.get("long"):
         return _select_long_columns(description, names, options)
     listed_indexes = _find_ignored_columns(description, names, options)
-    plink_indexes = [] if listed_indexes or not _is_plink(names) else [0, *range(2, len(_PLINK_NAMES))]
+    skips_plink_columns = _is_plink(names) and all(index >= len(_PLINK_NAMES) for index in listed_indexes)
+    plink_indexes = [0, *range(2, len(_PLINK_NAMES))] if skips_plink_columns else []
     ignored = {*listed_indexes, *plink_indexes, *empty_columns}
     levels, columns = _split_index_levels(names, index_columns, ignored)
     id_column = options.get("id_column")
@@ -147,6 +148,30 @@ def select_columns(
             unread_names.append("FID")
         _restrict_default_ids(reader, id_index is not None and has_text(id_index), unread_names, options)
     return reader
+
+
+def select_array_columns(reader: MatrixReader, options: ReadSettings) -> None:
+    """Apply ignore_columns to an array or a container, and refuse an id_column that is one of its columns.
+
+    Any other name may be meant for the tables of the same batch.
+    """
+    names = reader.column_names or [""] * reader.column_count
+
+    def find_columns(option_name: str) -> set[int]:
+        keys = convert_to_list(options.get(option_name))
+        matched_names = set(map(normalize_name, names)) if keys else ()
+        keys = [key for key in keys if not isinstance(key, str) or normalize_name(key) in matched_names]
+        return {_find_column(reader.description, names, option_name, key) for key in keys if key is not False}
+
+    if find_columns("id_column"):
+        raise InvalidInputError(
+            f"id_column is for tables, which {reader.description} is not. Remove it, pass the IDs in "
+            "row_ids, and list their column in ignore_columns."
+        )
+    if ignored := find_columns("ignore_columns"):
+        reader.kept_columns = [index for index in range(reader.column_count) if index not in ignored]
+        reader.column_count = len(reader.kept_columns)
+        reader.column_names = reader.column_names and [names[index] for index in reader.kept_columns]
 
 
 def _select_long_columns(description: str, names: Sequence[str], options: ReadSettings) -> TableReader:
@@ -244,7 +269,8 @@ def _find_column(description: str, names: Sequence[str], option_name: str, key: 
         key = int(key)
     if isinstance(key, Integral) and not isinstance(key, bool) and 0 <= int(key) < len(names):
         return int(key)
+    choices = f", or to one of {format_names(names)}" if any(names) else ""
     raise InvalidInputError(
         f"{description} has no column {key!r}. Set {option_name} to a zero-based index "
-        f"below {len(names)}, or to one of {format_names(names)}."
+        f"below {len(names)}{choices}."
     )

@@ -91,6 +91,6 @@ def _select_columns(reader: MatrixReader, values: Any, options: ReadSettings) ->
     if reader.column_names is None:
         table.column_names = None
     if not has_id_column:
-        table.undeclared_rows = reader.undeclared_rows
+        table.undeclared_rows, table.has_default_index = reader.undeclared_rows, False
         table.row_ids, table.row_id_name = reader.row_ids, reader.row_id_name
     return table

@@ -2,6 +2,7 @@
 
 from collections.abc import Generator
 from functools import partial
+from numbers import Number
 from typing import Any
 
 import numpy as np
@@ -34,11 +35,12 @@ def open_frame(source: Any, options: ReadSettings) -> MatrixReader:
     def get_dtype(column: int) -> np.dtype[Any] | None:
         """Return None for a column of labels."""
         dtype = _get_pandas_dtype(types[column])
-        is_object = dtype is not None and dtype.kind == "O"
-        if options.get("long"):  # Its one column of values may have text for the codes that no model uses.
+        # A long table's one column of values may have text for the codes that no model uses.
+        if dtype is None or dtype.kind != "O" or options.get("long"):
             return dtype
-        has_text = is_object and any(isinstance(value, str | bytes) for value in get_column(column).array[:1])
-        return None if has_text else dtype
+        cells = get_column(column).array
+        first_cell = next((cell for cell in cells if pandas.isna(cell) is not True), 0)
+        return dtype if isinstance(first_cell, Number | np.bool_) else None
 
     if has_default_names := _is_default_index(frame.columns):
         options = {**options, "used_columns": None}

@@ -10,7 +10,7 @@ import numpy as np
 from privmm.chunks.labels import normalize_name
 from privmm.client.arguments import check_bit_count, check_flag
 from privmm.client.formats.arrays import NpyStream, open_array, open_sequence
-from privmm.client.formats.columns import find_unused_names
+from privmm.client.formats.columns import TableReader, find_unused_names, select_array_columns
 from privmm.client.formats.directories import find_outer_keys, parse_partition_keys
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.label_options import apply_label_options
@@ -94,6 +94,8 @@ def open_source(
 
                 reader = LongTable(open_reader, {**options, "fill_missing": fill_value}).create_reader()
         apply_label_options(reader, options)
+        if not (isinstance(reader, TableReader) or reader.is_long_table):
+            select_array_columns(reader, options)
         _remove_ignored_names(reader, options)
         if options.get("row_count") is not None:
             add_row_count_check(reader, options["row_count"])
@@ -223,6 +225,7 @@ def _open_file(status: FileStatus, options: ReadSettings, resources: ExitStack) 
 
     if suffix == ".npy":
         stream = NpyStream(resources.enter_context(location.open_input(status)))
+        stream.check_size(status.size_bytes)
         return stream.open_matrix(description, resources if location.is_remote else None)
     if suffix == ".npz":
         return open_npz(description, open_seekable(), options, resources)

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from privmm.chunks.labels import normalize_name
 from privmm.client.formats.names import (
     FLOAT_ID_PATTERN,
+    TOTAL_ROW_IDS,
     format_ids,
     format_label,
     may_hold_any_text,
@@ -158,15 +159,17 @@ class LongTable:
             cell_count += len(values)
         rows = _index_labels(row_ids)
         if not is_any_text:
-            self._check_id_spellings(rows)
+            self._check_ids(rows)
         return rows, codes, cell_count
 
-    def _check_id_spellings(self, row_ids: Collection[str]) -> None:
+    def _check_ids(self, row_ids: Collection[str]) -> None:
         """Rows are grouped by ID, so a second spelling splits a patient, and a rounded one merges two."""
         subject = f"The column {self._label_names[0]!r} of {self._description}"
         advice = "or set raw_values=True if each text is an ID of its own."
         if float_id := next(filter(FLOAT_ID_PATTERN.fullmatch, row_ids), None):
             raise InvalidInputError(f"{subject} has floats such as {float_id!r}. Write integers, {advice}")
+        if total_id := next((row_id for row_id in row_ids if row_id.lower() in TOTAL_ROW_IDS), None):
+            raise InvalidInputError(f"{subject} has {total_id!r}. Remove the rows of a summary, {advice}")
         ids_by_visible_text: dict[str, str] = {}
         for row_id in row_ids:
             if (text := remove_invisible_characters(row_id).strip()) == row_id:

@@ -12,6 +12,8 @@ NULL_SPELLINGS = frozenset(
     {"NA", "N/A", "n/a", "<NA>", "NULL", "null", r"\N", "None", "nan", "NaN", ".", "#N/A", "#REF!", "#VALUE!"}
 )
 """What R, pandas, SQL, SAS and spreadsheets write for a null. The case matters: Na is sodium."""
+TOTAL_ROW_IDS = frozenset({"total", "totals", "total:", "grand total", "sum"})
+"""In lower case."""
 FLOAT_ID_PATTERN = re.compile(r"-?\d+\.0+|-?\d(\.\d+)?[eE]\+\d+")
 """How pandas, R and spreadsheets write an integer that they hold as a float."""
 _FEATURE_ID_NAME_PATTERN = re.compile(r"feature( \(.*\))?", re.IGNORECASE)

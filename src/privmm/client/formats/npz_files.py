@@ -71,7 +71,7 @@ def open_sparse(matrix: Any, description: str = "The sparse matrix") -> MatrixRe
     """Open a SciPy sparse matrix. Any format but CSR is first copied to CSR."""
     if hasattr(matrix, "check_format"):
         matrix.check_format(full_check=True)
-    rows = matrix.tocsr()
+    rows = _sum_duplicates(matrix) if matrix.format == "coo" else matrix.tocsr()
     return create_slice_reader(
         description, matrix.shape, matrix.dtype, lambda start, stop: _densify(rows[start:stop])
     )
@@ -79,4 +79,17 @@ def open_sparse(matrix: Any, description: str = "The sparse matrix") -> MatrixRe
 
 def _densify(rows: Any) -> NDArray[Any]:
     rows.check_format(full_check=True)  # toarray does not check the range of indices.
-    return np.asarray(rows.toarray())
+    return np.asarray((rows if rows.has_canonical_format else _sum_duplicates(rows)).toarray())
+
+
+def _sum_duplicates(matrix: Any) -> Any:
+    """Return `matrix` as CSR. SciPy would sum a cell's entries in their dtype, which wraps or rounds."""
+    rows = matrix.tocsr(copy=True)
+    rows.sum_duplicates()
+    if rows.nnz == matrix.nnz:
+        return rows
+    entries = matrix.tocoo(copy=True)
+    entries.data = entries.data.astype(np.longdouble)  # Its significand has at least 64 bits.
+    rows = entries.tocsr()
+    is_integer = matrix.dtype.kind in "biu" and (np.abs(rows.data) < 2.0**63).all()
+    return rows.astype(np.int64 if is_integer else np.float64)

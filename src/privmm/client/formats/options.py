@@ -20,7 +20,7 @@ class ReadOptions(TypedDict, total=False):
     Attributes:
         header: Whether the first row holds column names (CSV, TSV).
         id_column: Name or zero-based index of the row ID column, or False for none (tables).
-        ignore_columns: Names or zero-based indexes of columns to leave out (tables).
+        ignore_columns: Names or zero-based indexes of columns to leave out, or codes of a long table.
         long: The columns of row IDs, codes and values in a table that has a row for each cell.
         row_names: Whether each row starts with a cell that the header does not name, as in R (CSV, TSV).
         skip_rows: Number of lines above the table (CSV, TSV).

@@ -89,7 +89,7 @@ class PartitionedTable:
     def create_reader(self, needs_dtype_bits: bool) -> MatrixReader:
         """With `needs_dtype_bits`, each file is opened to find the widest type."""
         first = self._first
-        # The refusals are those of the first file.
+        # The first file's header proves or disputes those of the others, which must have its names.
         reader = self._reader = dataclasses.replace(
             first,
             description=str(self._directory),
@@ -106,7 +106,9 @@ class PartitionedTable:
         is_typed = needs_dtype_bits and not self._value_keys
         reader.dtype_bits = self._find_dtype_bits() if is_typed else MAX_VALUE_BITS
         reader.read_blocks = self._read_blocks
-        reader.add_version_check(lambda: list_parts(self._directory), self._parts)
+        reader.add_version_check(
+            lambda: _get_versions(list_parts(self._directory)), _get_versions(self._parts)
+        )
         return reader
 
     @contextmanager
@@ -191,6 +193,7 @@ class PartitionedTable:
             _record_number_marks(paths_by_mark, table)
             if row_count and table.undeclared_rows:
                 self._reader.undeclared_rows = table.undeclared_rows
+            self._reader.ambiguous_features = self._reader.ambiguous_features or table.ambiguous_features
             if self._reader.row_ids is not None:
                 row_ids = self._get_row_ids(part, table, row_count)
                 if not self._options.get("is_weights"):  # Codes such as 486 and 428.0 are matched by name.
@@ -235,6 +238,11 @@ class PartitionedTable:
                     order = _get_column_order(self._first, table)
                 block = block if order is None else block.take(order, axis=1)
                 yield np.hstack([block, constants.repeat(len(block), axis=0)]) if cells else block
+
+
+def _get_versions(parts: list[Part]) -> list[tuple[Part, int | None]]:
+    """An object that was replaced and then restored has its old ETag, but a later time."""
+    return [(part, part.status.modified_at) for part in parts]
 
 
 def _repeat_keys(part: Part, row_count: int) -> dict[str, Any]:

@@ -1,9 +1,11 @@
 """Files behind a URL. fsspec buffers the transfers; this module adds atomic writes and uniform errors."""
 
+import errno
 import functools
 import io
 import posixpath
 import re
+import secrets
 import tempfile
 import threading
 import weakref
@@ -19,7 +21,7 @@ import fsspec.asyn
 
 from privmm.client.formats.locations import FileStatus, Location, create_temporary_name
 from privmm.client.formats.parallel import map_in_threads, replace_default_executor
-from privmm.errors import FailureKind, InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError, is_denied_or_absent
 
 REQUEST_SIZE_BYTES = 8 << 20
 """A sequential read stays four requests ahead. A file of up to two is fetched whole, with no range."""
@@ -32,6 +34,9 @@ _MAX_MEMORY_BYTES = 1 << 20
 """A larger HTTP body is kept in an unnamed temporary file, which takes a file descriptor."""
 _HTTP_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=300)
 """aiohttp's default limits the whole response to 300 s."""
+_PART_SIZE_BYTES, _TEXT_PART_SIZE_BYTES = 50 << 20, 100 << 20
+"""S3 allows 10,000 parts. The largest product has 256 GiB, and under 1,000 GiB as text."""
+_WRITE_ID_KEY = "privmm-write-id"
 _MAX_ABORT_FAILURE_COUNT = 8
 """After this many failed keys, `abort_writes` assumes a denial or an outage, and skips the other keys."""
 
@@ -48,7 +53,9 @@ def parse_url(text: str) -> Location:
     url = ("s3" if scheme in ("s3a", "s3n") else scheme) + text[len(scheme) :]
     _check_key(url, InvalidInputError)
     try:
-        file_system, path = fsspec.core.url_to_fs(url)
+        # Some stores, such as R2, require one size for all parts of an upload but the last.
+        options = {"fixed_upload_size": True} if url.startswith("s3:") else {}
+        file_system, path = fsspec.core.url_to_fs(url, **options)
     except (ImportError, ValueError) as error:
         hint = ' Run `pip install ".[s3]"` in a clone of privmm.' if url.startswith("s3:") else ""
         raise InvalidInputError(f"Cannot open {scheme}:// URLs: {error}.{hint}") from error
@@ -96,7 +103,14 @@ class RemoteLocation(Location):
         return _create_status(self, info) if info and info["type"] != "directory" else None
 
     def is_directory(self) -> bool:
-        return self._read_info().get("type") == "directory"
+        if (info := self._read_info()) or not self._is_s3 or "/" not in self.path:
+            return info.get("type") == "directory"
+        # s3fs reads one page of the listing, which may be empty although later ones are not.
+        bucket, _, prefix = f"{self.path}/".partition("/")
+        with suppress(FileNotFoundError):  # The bucket does not exist.
+            pages = self._iterate_pages("list_objects_v2", Bucket=bucket, Prefix=prefix, MaxKeys=1)
+            return any(page.get("Contents") for page in pages)
+        return False
 
     def _read_info(self) -> dict[str, Any]:
         """Some tools mark a directory with an empty object of the same name."""
@@ -115,9 +129,9 @@ class RemoteLocation(Location):
         if not self._is_s3:
             return super().is_listed()
         bucket, _, key = self.path.partition("/")
-        with self.make_request():
-            page = self.file_system.call_s3("list_objects_v2", Bucket=bucket, Prefix=key, MaxKeys=1)
-        return any(item["Key"] == key for item in page.get("Contents", []))
+        return any(
+            item["Key"] == key for item in self._list_entries("list_objects_v2", "Contents", bucket, key)
+        )
 
     def list_tree(self) -> dict[str, FileStatus | None]:
         with self.make_request():
@@ -159,9 +173,14 @@ class RemoteLocation(Location):
     def open_output(self) -> Iterator[BinaryIO]:
         """Only s3fs is known to defer a commit that `abort_writes` can stop. adlfs commits on `close`."""
         temporary_path = posixpath.join(posixpath.dirname(self.path), create_temporary_name(self.name))
+        write_id = secrets.token_hex(16)
         with self.make_request():
             if self._is_s3:
-                file = self.file_system.open(self.path, "wb", autocommit=False)
+                is_text = self.name.lower().endswith((".csv", ".tsv"))
+                part_size_bytes = _TEXT_PART_SIZE_BYTES if is_text else _PART_SIZE_BYTES
+                file = self.file_system.open(
+                    self.path, "wb", part_size_bytes, autocommit=False, Metadata={_WRITE_ID_KEY: write_id}
+                )
             else:
                 file = self.file_system.open(temporary_path, "wb")
         file.flush = self.make_request()(file.flush)  # A write calls it to send a part.
@@ -172,8 +191,11 @@ class RemoteLocation(Location):
             if self._is_s3 and self.has_write_check and self._commit_if_unchanged(file):
                 return
             self.verify_write()
-            with self.make_request():
-                file.commit() if self._is_s3 else self.file_system.mv(temporary_path, self.path)
+            if self._is_s3:
+                self._commit_upload(file, write_id)
+            else:
+                with self.make_request():
+                    self.file_system.mv(temporary_path, self.path)
         except BaseException:
             for clean_up in (
                 file.close,
@@ -182,6 +204,19 @@ class RemoteLocation(Location):
                 with suppress(Exception):
                     clean_up()
             raise
+
+    def _commit_upload(self, file: Any, write_id: str) -> None:
+        """An upload no longer exists if it was aborted, or if the response to its completion was lost."""
+        with suppress(FileNotFoundError), self.make_request():
+            file.commit()
+            return
+        with suppress(FileNotFoundError, PermissionError), self.make_request():
+            if self.file_system.metadata(self.path, refresh=True).get(_WRITE_ID_KEY) == write_id:
+                return
+        self.verify_write()
+        raise ConnectionError(
+            f"{self}: its upload was aborted, or its completion was not confirmed. Try again"
+        )
 
     def _commit_if_unchanged(self, file: Any) -> bool:
         """Replace only the object that existed before the write check. Return False if that has failed.
@@ -255,16 +290,35 @@ class RemoteLocation(Location):
         return failure_count == 0
 
     def _iterate_uploads(self, bucket: str, prefix: str) -> Iterator[tuple[str, str]]:
+        uploads = self._list_entries("list_multipart_uploads", "Uploads", bucket, prefix)
+        return ((upload["Key"], upload["UploadId"]) for upload in uploads)
+
+    def _list_entries(self, operation: str, field_name: str, bucket: str, key: str) -> list[dict[str, Any]]:
+        """Return an S3 listing that covers `key`. A directory bucket accepts only a directory as a prefix."""
+
+        def list_prefix(prefix: str) -> list[dict[str, Any]]:
+            pages = self._iterate_pages(operation, Bucket=bucket, Prefix=prefix)
+            return [entry for page in pages for entry in page.get(field_name, [])]
+
+        try:
+            return list_prefix(key)
+        except OSError as error:
+            if getattr(error.__cause__, "errno", None) != errno.EINVAL:
+                raise
+        return list_prefix(key[: key.rfind("/") + 1])
+
+    def _iterate_pages(self, operation: str, **arguments: Any) -> Iterator[dict[str, Any]]:
+        """Any page may be empty. Directory buckets send no UploadIdMarker."""
         markers: dict[str, str] = {}
         while True:
             with self.make_request():
-                page = self.file_system.call_s3(
-                    "list_multipart_uploads", Bucket=bucket, Prefix=prefix, **markers
-                )
-            yield from ((upload["Key"], upload["UploadId"]) for upload in page.get("Uploads", []))
+                page = self.file_system.call_s3(operation, **arguments, **markers)
+            yield page
             if not page.get("IsTruncated"):
                 return
-            markers = {name: page[f"Next{name}"] for name in ("KeyMarker", "UploadIdMarker")}
+            names = ("ContinuationToken", "KeyMarker", "UploadIdMarker")
+            if not (markers := {name: page[f"Next{name}"] for name in names if page.get(f"Next{name}")}):
+                raise OSError(f"{self}: its listing is truncated, and has no marker of the next page")
 
     @contextmanager
     def make_request(self) -> Iterator[None]:
@@ -273,6 +327,11 @@ class RemoteLocation(Location):
         try:
             yield
         except (FileNotFoundError, PermissionError) as error:
+            # fsspec reports any failure of an HTTP request, such as status 503, as an absent file.
+            if isinstance(
+                cause := error.__cause__, aiohttp.ClientError | TimeoutError
+            ) and not is_denied_or_absent(cause):
+                raise ConnectionError(f"{self}: {_QUERY_PATTERN.sub('', str(cause))}") from cause
             raise type(error)(f"{self}: {_QUERY_PATTERN.sub('', str(error))}") from error
         except Exception as error:
             error_type = PermissionError if getattr(error, "status", None) in _DENIED_STATUSES else OSError

@@ -44,6 +44,8 @@ class MatrixReader:
     row_id_name: str | None = None
     fill_value: FillValue = None
     unused_names: Collection[str] = ()
+    kept_columns: list[int] | None = None
+    """For an array or a container: the indexes of the columns that ignore_columns does not list."""
     vector_names: Collection[str] = ()
     """The vectors of a container, which column_names and row_ids may name."""
     possible_labels: dict[str, dict[str, list[str]]] = field(default_factory=dict)

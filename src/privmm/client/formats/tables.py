@@ -143,7 +143,7 @@ class ArrowLayout(TableLayout):
 
     def add_row_ids(self, rows: range, get_column: Callable[[Any], Any]) -> None:
         reader = self.reader
-        if reader.row_ids is None:
+        if reader.row_ids is None or reader.id_index is None:  # The option row_ids may have set them.
             return
         if self._range_ids is None:
             ids = get_column(reader.id_index).to_pylist()

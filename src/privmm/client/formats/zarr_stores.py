@@ -10,6 +10,7 @@ from functools import lru_cache
 from typing import Any
 
 import numpy as np
+import xxhash
 import zarr
 from zarr.core.common import concurrent_map
 from zarr.core.sync import sync
@@ -93,15 +94,22 @@ async def _request_http_version(key: Any) -> HttpVersion | None:
     return None
 
 
+async def _hash_chunk(key: Any) -> bytes | None:
+    """Zarr's interface of stores has no versions, so the content stands for one."""
+    data = await key.get()
+    return None if data is None else xxhash.xxh3_128_digest(data.to_bytes())
+
+
 @lru_cache(maxsize=1 << 14)
-def _get_first_seen_time(url: str, http_dates: frozenset[str]) -> float:
+def _get_first_seen_time(url: str, dates_hash: int) -> float:
+    """`dates_hash` covers each chunk's date, so a write changes it even if another chunk has that date."""
     return time.monotonic()
 
 
 def read_chunk_versions(array: Any) -> list[object]:
     """Return the version of each chunk or shard, in row-major order, and None for an absent one.
 
-    Return no versions if the store has none, or does not list them.
+    Return no versions if the store does not list them.
     """
     if not array.size:
         return []
@@ -112,13 +120,15 @@ def read_chunk_versions(array: Any) -> list[object]:
         )
         return [status and status.version for status in statuses]
     if not isinstance(store, FsspecStore):
-        return []
+        return request_chunks(array, indexes, _hash_chunk)
     root = store.path.rstrip("/")
     # fsspec lists an HTTP directory with serial requests for each file.
     if root.startswith(("http://", "https://")):
         versions = request_chunks(array, indexes, _request_http_version)
-        if dates := frozenset(filter(None, (item.info.get("Last-Modified") for item in versions if item))):
-            time.sleep(max(0, _get_first_seen_time(root, dates) + _DATE_RESOLUTION_S - time.monotonic()))
+        if any(dates := tuple(item and item.info.get("Last-Modified") for item in versions)):
+            time.sleep(
+                max(0, _get_first_seen_time(root, hash(dates)) + _DATE_RESOLUTION_S - time.monotonic())
+            )
         return versions
     infos = {}
     clear_listings(store)

@@ -84,6 +84,8 @@ class AlignedWeights:
             for index, band in enumerate(self._bands):
                 band.append(spool.store_array(block[:, index * self._width : (index + 1) * self._width]))
         rows, indexes, intercept_rows = source.get_weight_axis(), list(range(source.row_count or 0)), []
+        if feature_count and not indexes and scoring.changes_model:
+            raise InvalidInputError(f"{source.description} has no rows of weights: export the model again")
         source.row_ids = None  # They are used up, and take more memory than a column of weights.
         if (intercept := scoring.intercept) is not None:
             if rows.labels is None or (intercept not in rows.labels and scoring.missing_weights is None):

@@ -11,6 +11,7 @@ from privmm.client.arguments import check_bit_count, check_flag, check_result_bi
 from privmm.client.formats import ReadOptions
 from privmm.client.formats.inputs import read_fill_value
 from privmm.client.formats.names import format_label
+from privmm.client.formats.options import convert_to_list
 from privmm.client.labels import compute_digest
 from privmm.errors import InvalidInputError
 from privmm.protocol.api import MAX_PRECISION_BITS
@@ -108,6 +109,8 @@ class ScoringOptions:
         """
         options = self.features_options if side == "features" else self.weights_options
         names = [name for name in ("fractional_bits", "fill_missing") if options.get(name) is not None]
+        names += ["ignore_columns"] if convert_to_list(options.get("ignore_columns")) else []
+        names += ["row_count"] if options.get("row_count") not in (None, matrix.shape[0]) else []
         if has_other_inputs:
             has_other_unit = options["fractional_bits"] not in (None, matrix.fractional_bits)
             names = ["fractional_bits"] if has_other_unit and not self.as_float else []

@@ -83,9 +83,12 @@ def check_single_column(
         )
     elif delimiter not in header_line:
         final_space_counts = {len(line) - len(line.rstrip(" ")) for line in lines}
-        if final_space_counts == {header_line.strip().count(" ")} != {0}:
+        space_count = header_line.strip().count(" ")
+        # The header need not name a column of row IDs. Padding would also follow the header.
+        has_ids = final_space_counts == {space_count + 1} and not header_line.endswith(" ")
+        if has_ids or final_space_counts == {space_count} != {0}:
             raise InvalidInputError(
-                f"{description}: {header_line!r} is one name, or several above empty cells that spaces "
+                f"{description}: {header_line!r} names one column, or is above empty cells that spaces "
                 "separate. Set delimiter=',' if it is one, or else delimiter=' '."
             )
 

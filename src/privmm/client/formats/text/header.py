@@ -5,7 +5,7 @@ from itertools import dropwhile, takewhile
 from typing import NamedTuple
 
 from privmm.client.formats.columns import TableReader, is_id_name
-from privmm.client.formats.names import format_names, is_counter, is_feature_id_name
+from privmm.client.formats.names import NULL_SPELLINGS, format_names, is_counter, is_feature_id_name
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.text.numbers import QUANTITY_PATTERN, is_label
 from privmm.client.formats.text.quoting import Record
@@ -14,6 +14,7 @@ from privmm.errors import InvalidInputError
 
 _COMMENT_PATTERN = re.compile(r"#(\s|#|$)")
 _SAVETXT_PATTERN = re.compile(r"-?\d(\.\d+)?e[-+]\d+|nan")
+_CENSORED_VALUE_PATTERN = re.compile(r"[<>\u2264\u2265]=?\s*-?[.,]?\d[\d.,]*")
 _YEAR_PATTERN = re.compile(r"(19|20)\d\d")
 
 
@@ -132,7 +133,7 @@ def _find_text_headers(records: list[Record], rows: list[Record]) -> list[Record
     def names_columns(names: list[str]) -> bool:
         """The first column may be an index, which needs no name."""
         names = names + [""] * (width - len(names))
-        return all(names[i] for i in columns if i) and any(is_label(names[i]) for i in columns)
+        return all(names[i] for i in columns if i) and any(_is_name(names[i]) for i in columns)
 
     r_name_count = None if _is_savetxt_row(rows[0]) else width - 1
     return [
@@ -150,7 +151,12 @@ def _check_text_header(
     *titles, header = candidates
     for title in titles:
         is_adjacent = title.line_number + 1 == header.line_number
-        if len(title.cells) == len(header.cells) and (is_adjacent or len(header.cells) > 1):
+        has_same_width = len(title.cells) == len(header.cells) and (is_adjacent or len(header.cells) > 1)
+        # R's header is a cell narrower than its rows, and one that ends with a delimiter is a cell wider.
+        is_r_table = title.starts_with_quote and header.starts_with_quote
+        has_final_delimiter = title.cells[len(header.cells) :] == [""]
+        may_be_row = is_r_table or has_final_delimiter or NULL_SPELLINGS & {*header.cells}
+        if has_same_width or (is_adjacent and may_be_row):
             raise InvalidInputError(
                 f"{description}, line {title.line_number} may be the header, and so may line "
                 f"{header.line_number} ({format_names(header.cells)}), which has no number. Set "
@@ -232,6 +238,11 @@ def _is_title(record: Record) -> bool:
 
 def _is_savetxt_row(record: Record) -> bool:
     return all(map(_SAVETXT_PATTERN.fullmatch, record.cells))
+
+
+def _is_name(cell: str) -> bool:
+    """A row of data may have nothing but missing values and censored ones, such as `<5`."""
+    return is_label(cell) and not _CENSORED_VALUE_PATTERN.fullmatch(cell)
 
 
 def _is_word(cell: str) -> bool:

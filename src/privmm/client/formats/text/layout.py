@@ -64,6 +64,10 @@ class TextLayout:
         self.empty_columns = [index for index in empty_columns if index != reader.id_index]
         self.skips_empty_rows = reader.id_index is not None or bool(options.get("skip_empty_rows"))
         """Without row IDs, a row of empty cells may be a row of missing values."""
+        self.empty_space_row = (
+            " " * (field_count - 1) + "\n" if delimiter == " " and field_count > 1 else None
+        )
+        """The line of such a row, if spaces delimit it. The parser merges them, as if the line were blank."""
         self.keeps_blank_lines = (
             field_count == 1
             and options.get("fill_missing") is not None

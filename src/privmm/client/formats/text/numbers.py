@@ -99,7 +99,7 @@ def check_dots(cells: Any, column_count: int, number_format: NumberFormat, locat
     """Return whether every dot in `cells` may group thousands, and refuse one given evidence of that."""
     if not number_format.is_decimal_assumed or not len(cells):
         return False
-    if not (np.frombuffer(cells.buffers()[2], np.uint8) == ord(".")).any():
+    if not (np.frombuffer(cells.buffers()[2] or b"", np.uint8) == ord(".")).any():
         return False
     indexes = np.flatnonzero(pc.match_substring(cells, "."))
     is_grouped = np.asarray(pc.match_substring_regex(cells.take(indexes), _DOT_GROUPED_PATTERN))
@@ -134,7 +134,8 @@ class CellReplacer:
         self._fills_zero = np.array([number == 0 for number in substitutes.numbers], bool)
         self._fills_used_column = len(texts) - texts.count(None) > self._is_unused.sum()
 
-    def replace_cells(self, cells: Any, row_count: int) -> Any:
+    def find_replacements(self, cells: Any, row_count: int) -> Any:
+        """Return the text that replaces each cell, or null."""
         columns = np.tile(np.arange(len(self._texts)), row_count)
         is_replaced = self._is_unused[columns]
         if self._fills_used_column:  # The search costs as much as parsing the cells.
@@ -144,7 +145,7 @@ class CellReplacer:
             is_dash = np.asarray(pc.match_substring(cells.filter(is_missing), "- "))
             is_missing[is_missing] = ~is_dash | self._fills_zero[columns[is_missing]]
             is_replaced |= is_missing
-        return pc.coalesce(pc.if_else(is_replaced, self._texts.take(columns), None), cells)
+        return pc.if_else(is_replaced, self._texts.take(columns), None)
 
 
 def parse_cells(

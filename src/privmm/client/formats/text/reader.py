@@ -10,6 +10,7 @@ import os
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import ExitStack
 from functools import partial
+from numbers import Integral
 from typing import Any, TextIO
 
 import numpy as np
@@ -17,7 +18,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from privmm.client.formats.locations import FileStatus, LocalLocation
-from privmm.client.formats.names import format_ids, may_hold_any_text
+from privmm.client.formats.names import TOTAL_ROW_IDS, format_ids, may_hold_any_text
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.parallel import map_in_threads
 from privmm.client.formats.provenance import read_declaration
@@ -39,7 +40,6 @@ from privmm.client.formats.values import IntegerBlock, ValueConverter
 from privmm.errors import FailureKind, InvalidInputError
 
 _SEGMENT_LENGTH = 1 << 20
-_TOTAL_ROW_IDS = ("total", "totals", "total:", "grand total", "sum")
 _MIN_SAMPLE_LINE_COUNT = 12
 _MAX_SAMPLE_LINE_COUNT = 200
 _MIN_REPEATED_HEADER_LENGTH = 6
@@ -91,7 +91,7 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
                 reader.row_ids += row_ids
             yield block
         last_id = reader.row_ids[-1] if reader.row_ids else ""
-        if options.get("id_column") is None and last_id.lower() in _TOTAL_ROW_IDS:
+        if options.get("id_column") is None and last_id.lower() in TOTAL_ROW_IDS:
             raise InvalidInputError(
                 f"{description} ends with a row {last_id!r}. Remove it if it is a summary, "
                 f"or set id_column={reader.id_index} to read it as data."
@@ -109,8 +109,8 @@ def _check_options(options: ReadSettings) -> ReadSettings:
     decimal = options.get("decimal")
     if decimal is not None and (decimal not in (".", ",") or decimal == options.get("thousands")):
         raise InvalidInputError(f"decimal must be '.' or ',' and differ from thousands, not {decimal!r}.")
-    if (options.get("skip_rows") or 0) < 0:
-        raise InvalidInputError(f"skip_rows must not be negative, but is {options['skip_rows']}.")
+    if not isinstance(skip_count := options.get("skip_rows") or 0, Integral) or skip_count < 0:
+        raise InvalidInputError(f"skip_rows must be an integer that is not negative, not {skip_count!r}.")
     return options
 
 
@@ -127,6 +127,8 @@ def _read_segments(
     """Yield (first line number, whole records without the final newline), omitting empty rows at the end."""
     line_number, prefix, previous_text = layout.first_data_line, "".join(sample_lines), ""
     blank_characters = f" \n{layout.delimiter}" if layout.skips_empty_rows else " \n"
+    if layout.empty_space_row and not layout.skips_empty_rows:
+        blank_characters = "\n"
     while text := prefix + file.read(_SEGMENT_LENGTH) + _read_line(file):
         prefix, lines, length = "", [text], len(text)
         quote_count = text.count('"') if '"' in text else 0
@@ -200,14 +202,19 @@ class _SegmentParser:
             cells = cells.filter(np.tile(self._is_value, len(line_numbers)))
         if reader.find_unused_rows and line_numbers:
             cells = pc.if_else(reader.find_unused_rows(len(line_numbers), labels), "0", cells)
+        own_cells = cells  # Only the file's own numbers show its dialect.
         if self._replacer:
-            cells = self._replacer.replace_cells(cells, len(line_numbers))
+            replacements = self._replacer.find_replacements(cells, len(line_numbers))
+            own_cells, cells = (
+                pc.if_else(replacements.is_valid(), "", cells),
+                pc.coalesce(replacements, cells),
+            )
 
         def locate_value(row: int, column: int) -> str:
             return locate(row, reader.value_indexes[column])
 
         shape = len(line_numbers), len(reader.value_indexes)
-        if check_dots(cells, shape[1], layout.number_format, locate_value):
+        if check_dots(own_cells, shape[1], layout.number_format, locate_value):
             reader.number_marks.add(".")
         block = parse_cells(cells, shape, layout.number_format, self._converter, locate_value)
         return block, row_ids, labels
@@ -269,6 +276,8 @@ class _SegmentParser:
                 line_number, next_line = next_line, first_line + parser.line_num
                 if next_line > line_number + 1:
                     self._check_quoted_lines(lines[line_number - first_line : parser.line_num], line_number)
+                if lines[line_number - first_line] == layout.empty_space_row:
+                    record = [""] * field_count
                 if not any(map(str.strip, record)):
                     if layout.skips_empty_rows or len(record) < 2 <= field_count:
                         continue
