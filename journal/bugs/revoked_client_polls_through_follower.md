@@ -9,7 +9,7 @@
 **Fix.** The coordinator that receives a client's poll, or its `GET /v1/runs/{run_id}/counters`, first synchronizes the mirror and checks the serial again. That includes
 a leader, which can be cut off too. A valid client gets 503 there, and moves to another coordinator.
 
-**Limit.** `POST /v1/copies` with chunk IDs still uses only the mirror. It returns the file sizes of chunks whose IDs the caller has.
+**Later.** A client's `POST /v1/copies` does the same (K104).
 
 **Cost.** One linearizable read for each poll. Concurrent requests share it. A batch of 24 small products, with a follower as the client's only configured address,
 took 0.84 to 1.58 s, and 1.04 to 1.64 s before (8 runs each, on two cores of a loaded machine).

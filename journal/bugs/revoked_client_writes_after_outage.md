@@ -10,10 +10,10 @@ Each request got 403, and took effect.
 **Fix.** Every request that can write first synchronizes the mirror, after its JSON body has arrived, and checks the serial again. A `.npy` upload repeats that before
 its commit. Comparing the revocation in each transaction was rejected: about 20 places write, and some fill a transaction to etcd's limit.
 
-**Limit.** A request that had fully arrived before the revocation was acknowledged can still commit.
-
 **Cost.** One more linearizable read for each writing request. Concurrent requests share it.
 
 **Test.** `tests/api/test_stale_revocations.py`.
 
 **Later.** The five routes of a small job [compare the revocation in their transactions](../fair-queuing.md#idle-latency) instead.
+A request that had arrived before the revocation could still commit (K104). So `Call.commit` now compares it for every route, and renewals have room for that.
+The exceptions tighten access, or repeat a restore that the caller had begun. The test is `test_request_that_a_revocation_overtakes_commits_nothing`.

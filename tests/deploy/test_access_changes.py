@@ -3,6 +3,8 @@
 import json
 import secrets
 
+import pytest
+
 import privmm
 from privmm.deploy.local.nodes import Node
 from privmm.protocol.access_versions import AccessVersionStore, write_access_versions
@@ -75,3 +77,20 @@ def test_credential_with_more_versions_than_one_header_holds_recovers():
         for _ in range(2):
             client.get_policy()
         assert len(AccessVersionStore(directory).load_versions()) == 1
+
+
+def test_lost_chunk_of_an_upload_is_a_transient_failure(monkeypatch):
+    with start_cluster(0, 1) as cluster:
+        client, [node] = cluster.connect(), cluster.coordinators
+        transport = client._connection.transport
+        request = transport.request
+
+        async def delete_chunks_and_request(method, path, *arguments, **options):
+            for chunk_path in (node.config.data_directory / "chunks").glob("m-*"):
+                chunk_path.unlink()
+            return await request(method, path, *arguments, **options)
+
+        monkeypatch.setattr(transport, "request", delete_chunks_and_request)
+        with pytest.raises(privmm.ClusterUnavailableError, match="again") as raised:
+            client.upload([[1]])
+        assert raised.value.kind.is_transient

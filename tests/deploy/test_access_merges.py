@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from privmm.config import Policy
 from privmm.coordinator.control.access import policy as policy_module
 from privmm.coordinator.control.access.policy import admit_coordinator
-from privmm.coordinator.control.access.revocations import restore_access_state
+from privmm.coordinator.control.access.state_file import restore_access_state
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import POLICY_KEY, PolicyRecord, ReinstatementRecord, get_policy

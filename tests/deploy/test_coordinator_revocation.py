@@ -10,7 +10,7 @@ from msgspec.structs import replace
 import privmm
 from privmm.cli import coordinator as coordinator_commands
 from privmm.config import EtcdConfig
-from privmm.coordinator.control.access.revocations import select_replayable_revocations
+from privmm.coordinator.control.access.deferred_revocations import select_replayable_revocations
 from privmm.deploy.etcd.recovery import load_revoked_names
 from privmm.deploy.fleet import send_revocations
 from privmm.metadata.access_state import load_revocations

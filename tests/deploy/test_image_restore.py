@@ -89,7 +89,12 @@ def test_coordinators_of_an_external_etcd_save_their_names(external_cluster):
     wait_until(lambda: all(load_access_state(path).coordinator_names == expected for path in paths))
 
 
-def test_images_from_before_two_retirements_keep_their_chunks(run_cli):
+def list_revoked_names(client):
+    return {event.subject for event in client.list_audit_events() if event.action == "revoke"}
+
+
+@pytest.mark.parametrize("source", ["workers", "registry"])
+def test_images_from_before_two_retirements_keep_their_chunks_and_repeat_the_revocations(run_cli, source):
     with start_cluster(3, 1, coordinators=5, shards_per_coordinator=1) as cluster:
         client, nodes = cluster.connect(), cluster.coordinators
         inputs = [draw_inputs(seed, 3, 2, 2) for seed in range(10)]
@@ -114,15 +119,23 @@ def test_images_from_before_two_retirements_keep_their_chunks(run_cli):
         for node in nodes[3:]:
             run_cli("coordinator", "retire", node.name, "-d", cluster.data_directory)
         restore_images(cluster, "revocation_count", 4)
+        for worker in cluster.workers if source == "registry" else ():
+            worker.restart(wipe=True)
         for node in nodes:
             Node.start(node)  # An image lacks the registry's later revocations.json.
-        wait_until(lambda: sum(item.is_reachable for item in client.get_cluster_status().coordinators) == 5)
+        if source == "registry":
+            wait_until(
+                lambda: sum(node.is_reachable for node in client.get_cluster_status().coordinators) == 5
+            )
+            result = run_cli("credential", "sync", "-d", cluster.data_directory, exit_code=1)
+            assert "coordinator-3, coordinator-4" in result.stderr
+            client.confirm_access()
         check_product(client)
-        result = run_cli("credential", "sync", "-d", cluster.data_directory, exit_code=1)
-        assert "coordinator-3, coordinator-4" in result.stderr
+        assert [node.wait_for_exit(120) for node in nodes[3:]] == [1, 1]
+        assert list_revoked_names(client) == {node.name for node in nodes[3:]}
         for a, b, expected in products:
             check_result(client.submit(a, b), expected)
-        assert not [event for event in client.list_audit_events() if event.action == "revoke"]
+        wait_until(lambda: not any("revoked" in item for item in client.get_cluster_status().problems))
 
 
 @pytest.mark.parametrize("external_cluster", [3], indirect=True)
@@ -219,7 +232,6 @@ def test_repair_finds_the_copied_chunk_files_of_a_revoked_coordinator(run_cli):
         check_result(client.submit(matrix, matrix), [[49]])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other disks may have gone back too")
 @pytest.mark.parametrize("external_cluster", [4], indirect=True)
 def test_restored_external_etcd_readmits_no_revoked_holder(external_etcd, external_cluster, run_cli):
     cluster, nodes = external_cluster, external_cluster.coordinators
@@ -239,6 +251,5 @@ def test_restored_external_etcd_readmits_no_revoked_holder(external_etcd, extern
     stop_nodes(nodes)
     external_etcd.restore_disk()
     start_nodes(cluster, nodes[:2])
-    revoked_names = {event.subject for event in client.list_audit_events() if event.action == "revoke"}
-    assert revoked_names == {node.name for node in nodes[2:]}
+    wait_until(lambda: list_revoked_names(client) == {node.name for node in nodes[2:]})
     check_result(client.submit(matrix, matrix), [[49]])

@@ -164,8 +164,8 @@ def synchronize_revocations(target: Target) -> None:
         deployment = target.load_deployment(client)
         if names := send_revocations(deployment, client):
             raise InvalidInputError(
-                f"every revocation was sent except those of {', '.join(names)}, which may hold the last "
-                "copies of chunks: run `privmm coordinator retire NAME` for each, and repeat this command"
+                f"the revocations of {', '.join(names)} wait until the other coordinators have their chunks "
+                "and a quorum: see `privmm cluster status`, and repeat this command"
             )
     serials = {item.serial for item in deployment.list_revocations()}
     certificates = (

@@ -93,6 +93,11 @@ class ClusterOperations:
             body = RevocationRequest(list(revocations[start : start + _REVOCATION_BATCH_SIZE]))
             self._connection.request("POST", create_path("revocations"), None, body)
 
+    def _defer_revocations(self, revocations: Sequence[Revocation]) -> None:
+        self._connection.request(
+            "POST", create_path("revocations"), None, RevocationRequest([], tuple(revocations))
+        )
+
     def renew_workers(self, names: list[str], lifetime_s: float = WORKER_LIFETIME_S) -> None:
         """Let these workers fetch a certificate that lasts until `lifetime_s` from now."""
         self._connection.request("POST", create_path("renewals"), None, RenewalRequest(names, lifetime_s))

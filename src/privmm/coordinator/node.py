@@ -12,7 +12,7 @@ from privmm.config import CoordinatorConfig
 from privmm.coordinator.api import JOBS_KEY, create_api_application
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.access.policy import admit_coordinator, wait_for_founders
-from privmm.coordinator.control.access.revocations import restore_access_state
+from privmm.coordinator.control.access.state_file import restore_access_state
 from privmm.coordinator.control.jobs.holders import HistoryWitness
 from privmm.coordinator.control.jobs.mask_keys import load_mask_key_cipher
 from privmm.coordinator.control.maintenance import run_maintenance

@@ -115,7 +115,7 @@ def revoke_workers(deployment: Deployment, client: Client, names: Collection[str
 def send_revocations(
     deployment: Deployment, client: Client, requested_serials: Collection[str] = ()
 ) -> list[str]:
-    """Send the registry's revocations. Return the coordinators that were omitted, unless requested."""
+    """Send the registry's revocations. Return the coordinators whose revocations wait for a drain."""
     revocations, serials = deployment.list_revocations(), set(requested_serials)
     revoked_names = {item.name for item in revocations if item.role in COORDINATOR_ROLES}
     omitted_names: list[str] = []
@@ -129,6 +129,8 @@ def send_revocations(
         if item.role not in COORDINATOR_ROLES or item.name not in omitted_names
     )
     client.revoke_certificates([item for item in revocations if item.serial in serials])
+    if omitted_names:
+        client._defer_revocations([item for item in revocations if item.serial not in serials])
     return omitted_names
 
 

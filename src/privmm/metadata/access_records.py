@@ -70,6 +70,13 @@ class RevokedIdentityRecord(Record, frozen=True, kw_only=True):
     revocation: Revocation
 
 
+class DeferredRevocationRecord(Record, frozen=True, kw_only=True):
+    """Revocations that a rollback has lost, of a coordinator that the store needs. Named by that one."""
+
+    PREFIX = "deferred-revocations/"
+    revocations: frozenset[Revocation]
+
+
 class ReinstatementRecord(Record, frozen=True, kw_only=True):
     """Named by `get_exclusion_id` of the exclusion that it ended, so that no old copy of that one returns."""
 

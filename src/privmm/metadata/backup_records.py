@@ -44,6 +44,7 @@ EXCLUDED_TYPES: tuple[type[Record], ...] = (
     records.RetirementRecord,
     access_records.AdmissionRecord,
     access_records.ErasureRecord,
+    access_records.DeferredRevocationRecord,
     fleet_records.ControllerRecord,
     link_records.LinkRatesRecord,
     # Requests in progress.

@@ -46,6 +46,8 @@ class Revocation(Request, frozen=True):
 
 class RevocationRequest(Request, frozen=True):
     revocations: list[Revocation]
+    deferred: tuple[Revocation, ...] = ()
+    """Of coordinators that must be drained first."""
 
 
 class RenewalRequest(Request, frozen=True):

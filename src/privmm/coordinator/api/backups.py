@@ -11,7 +11,7 @@ from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.history import merge_history
 from privmm.coordinator.control.access.policy import combine_policies, store_policy_record
-from privmm.coordinator.control.access.revocations import add_provisioned_worker, store_exclusions
+from privmm.coordinator.control.access.state_file import add_provisioned_worker, store_exclusions
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import (
     POLICY_NAME,

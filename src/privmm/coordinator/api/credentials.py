@@ -9,7 +9,8 @@ import msgspec
 from privmm.coordinator.api.monitoring.cluster_status import read_cluster_status
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.context import Context
-from privmm.coordinator.control.access.revocations import list_coordinator_names, store_revocations
+from privmm.coordinator.control.access.deferred_revocations import defer_revocations, list_coordinator_names
+from privmm.coordinator.control.access.revocations import store_revocations
 from privmm.coordinator.control.access.worker_keys import RENEWAL_BATCH_SIZE, add_renewals
 from privmm.coordinator.reports import gather_reports
 from privmm.errors import InvalidInputError
@@ -73,6 +74,7 @@ def _find_unregistered_keys(catalog: Catalog, revocations: list[Revocation]) -> 
 async def revoke_certificates(call: Call, body: RevocationRequest) -> None:
     """Revoke certificates permanently, and record whose they are."""
     await call.api.catalog.synchronize()
+    await defer_revocations(call.api.catalog, (item for item in body.deferred if item.name))
     await store_revocations(call.api.catalog, await _name_coordinators(call, body.revocations), call.actor)
     await store_revocations(
         call.api.catalog, _find_unregistered_keys(call.api.catalog, body.revocations), call.actor

@@ -19,7 +19,7 @@ from privmm.coordinator.api.job_lookup import JobLookup
 from privmm.coordinator.api.monitoring.workload import WorkloadMeter
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.access.history import commit_access_change
-from privmm.coordinator.control.access.revocations import AccessStateWriter
+from privmm.coordinator.control.access.state_file import AccessStateWriter
 from privmm.coordinator.control.access.versions import VersionChecker
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_records import LOST_ACCESS_MESSAGE, has_lost_access_changes

@@ -13,6 +13,7 @@ from privmm.chunks.store import IDENTITY_VARIABLE
 from privmm.coordinator import messages
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.access.access_replicas import AccessReplicator
+from privmm.coordinator.control.access.deferred_revocations import store_deferred_revocations
 from privmm.coordinator.control.access.exclusions import exclude_worker
 from privmm.coordinator.control.access.worker_keys import get_issue_cutoffs, get_point, get_points
 from privmm.coordinator.control.children import Child
@@ -107,7 +108,9 @@ class Supervisor:
             self._confirm_view(),
             self._monitor_mask_writes(),
             self._api_probe.run(self._handle_silent_api),
-            self._access_replicator.store_deferred_revocations(),
+            store_deferred_revocations(
+                self._context.config, self._catalog, lambda: self._context.membership.is_leader
+            ),
             *(child.run() for child in self._children),
         )
 

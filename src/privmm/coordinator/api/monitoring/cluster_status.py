@@ -30,6 +30,7 @@ from privmm.coordinator.reports import (
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import (
     LOST_ACCESS_MESSAGE,
+    DeferredRevocationRecord,
     JoinRecord,
     RenewalRecord,
     RevokedIdentityRecord,
@@ -222,6 +223,11 @@ def _find_problems(api: ApiState, status: ClusterStatus, reports: Sequence[NodeR
     listed_names = {node.name for node in status.coordinators}
     for name in sorted(set(status.replication.unavailable_etcd_members) - listed_names):
         yield f"the etcd member of {name} is stopped or rejoining"
+    for name in sorted(api.catalog.get_all(DeferredRevocationRecord)):
+        yield (
+            f"{name} was revoked before a rollback, and its revocation waits until the others have its "
+            f"chunks and a quorum: if this persists, add a coordinator and retire {name}"
+        )
     if count := status.replication.under_replicated_count:
         yield f"{count} chunks are under-replicated"
     if len(versions := {node.version for node in status.coordinators if node.is_reachable}) > 1:

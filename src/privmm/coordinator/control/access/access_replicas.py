@@ -6,7 +6,6 @@ a replica holds no reinstatement, and never weakens the policy.
 """
 
 import asyncio
-import contextlib
 import hmac
 import logging
 import time
@@ -18,27 +17,21 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
 from privmm.config import CoordinatorConfig
+from privmm.coordinator.control.access.deferred_revocations import (
+    list_deferred_revocations,
+    replay_revocations,
+)
 from privmm.coordinator.control.access.exclusions import add_exclusion
 from privmm.coordinator.control.access.history import merge_history, read_history
 from privmm.coordinator.control.access.policy import store_data_path, tighten_policy
-from privmm.coordinator.control.access.revocations import (
-    SAVED_TYPES,
-    find_unconfirmed_holders,
-    get_access_state,
-    select_replayable_revocations,
-    store_exclusions,
-    store_revocations,
-)
-from privmm.errors import ClusterUnavailableError
-from privmm.metadata.access_records import AccessHistoryRecord
+from privmm.coordinator.control.access.state_file import SAVED_TYPES, get_access_state, store_exclusions
+from privmm.metadata.access_records import AccessHistoryRecord, DeferredRevocationRecord
 from privmm.metadata.access_state import AccessState
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import Record, RevocationRecord
 from privmm.metadata.transactions import Transaction, run_transaction
 from privmm.protocol.identity import derive_coordinator_key
 from privmm.protocol.messages import MAX_ACCESS_REPLICA_BYTES, AccessReplica
-from privmm.protocol.operations_api import Revocation
-from privmm.protocol.revocation_checks import COORDINATOR_ROLES
 from privmm.runtime import wait_for_event
 
 _NONCE_BYTES = 12
@@ -58,8 +51,6 @@ class AccessReplicator:
         self._nonce_key = derive_coordinator_key(config.credential_directory, b"privmm access nonce 1")
         self._is_leader = is_leader
         self._accepted_nonces: set[bytes] = set()
-        self._deferred_revocations: set[Revocation] = set()
-        """Of coordinators that may hold a chunk's last copy. Replicas carry them to the next leader."""
         self._changed = asyncio.Event()
         catalog.subscribe(self._observe_change)
 
@@ -77,7 +68,7 @@ class AccessReplicator:
         """Omit the oldest entries until the state fits, and workers' revocations before other ones."""
         catalog, full_state = self._catalog, get_access_state(self._catalog)
         state = replace(full_state, reinstatements=[], joins={}, provisioned_workers={})
-        state.revocations.extend(self._deferred_revocations.difference(state.revocations))
+        state.revocations.extend(set(list_deferred_revocations(catalog)).difference(state.revocations))
         state.revocations.sort(
             key=lambda item: (
                 item.role != "worker",
@@ -126,25 +117,9 @@ class AccessReplicator:
         return replace(state, revocations=revocations, exclusions=exclusions) if is_missing else None
 
     async def merge_state(self, state: AccessState) -> None:
-        revocations = select_replayable_revocations(self._config, self._catalog, state.revocations)
-        if holder_names := find_unconfirmed_holders(self._catalog, revocations, self._is_leader()):
-            _logger.warning("coordinator_revocation_deferred", extra={"holders": sorted(holder_names)})
-            self._deferred_revocations |= {item for item in revocations if item.role in COORDINATOR_ROLES}
-            revocations = [item for item in revocations if item not in self._deferred_revocations]
-        await store_revocations(self._catalog, revocations, self._name)
+        await replay_revocations(self._config, self._catalog, state.revocations, self._is_leader())
         await store_exclusions(self._catalog, state.exclusions, (), self._name)
         await run_transaction(self._catalog, lambda transaction: self._finish_merge(state, transaction))
-
-    async def store_deferred_revocations(self) -> None:
-        """Store them once the other holders have their copies. Run until cancelled."""
-        while True:
-            await asyncio.sleep(_MIN_INTERVAL_S)
-            deferred = list(self._deferred_revocations)
-            if deferred and not find_unconfirmed_holders(self._catalog, deferred, self._is_leader()):
-                with contextlib.suppress(ClusterUnavailableError):
-                    revocations = select_replayable_revocations(self._config, self._catalog, deferred)
-                    await store_revocations(self._catalog, revocations, self._name)
-                    self._deferred_revocations.difference_update(deferred)
 
     def _finish_merge(self, state: AccessState, transaction: Transaction) -> None:
         is_lost = not read_history(transaction).includes_versions(state.history.numbers)
@@ -153,5 +128,5 @@ class AccessReplicator:
         merge_history(transaction, state.history)
 
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
-        if record_type in (*SAVED_TYPES, AccessHistoryRecord):
+        if record_type in (*SAVED_TYPES, AccessHistoryRecord, DeferredRevocationRecord):
             self._changed.set()

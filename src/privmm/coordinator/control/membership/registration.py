@@ -11,11 +11,12 @@ from collections.abc import Callable, Mapping
 from functools import partial
 
 from privmm.config import CoordinatorConfig, Endpoint
+from privmm.coordinator.control.access.deferred_revocations import is_draining
 from privmm.coordinator.control.membership.leases import Lease, Leases
 from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.backup_records import RestoreRecord, is_restoring
 from privmm.metadata.catalog import Catalog, RecordKey
-from privmm.metadata.records import CoordinatorRecord, LivenessRecord, Record, RetirementRecord
+from privmm.metadata.records import CoordinatorRecord, LivenessRecord, Record
 from privmm.metadata.store import retry_until_available
 from privmm.protocol.identity import (
     fetch_server_certificate,
@@ -152,7 +153,7 @@ class Membership:
             name=self._config.name,
             endpoint=self._config.endpoint,
             shard_count=self._config.shard_count,
-            is_retiring=self._catalog.get(RetirementRecord, self._config.name) is not None,
+            is_retiring=is_draining(self._catalog, self._config.name),
         )
 
     def _is_record_outdated(self) -> bool:
