@@ -20,3 +20,7 @@ Omitting coordinators from that list would let a revoked one read the mask keys 
 **Tests.** `test_returned_revocation_waits_for_the_repair_of_an_empty_disk` in `tests/deploy/test_image_restore.py`, and
 `test_registry_repeats_a_single_revocation_unless_another_holder_lacks_copies`.
 In the same file as the first, `test_repair_finds_the_copied_chunk_files_of_a_revoked_coordinator`, and the expected failure `test_revocation_in_a_file_waits_for_the_repair_of_an_empty_disk`.
+
+**Why it stays open (K2).** [The drain](etcd_restore_readmits_revoked_coordinators.md) needs the revoked coordinator's certificate to be valid, and a start must decide that before any inventory is current.
+Take two starts with equal files and an equal store. In one the other holder's disk is intact, and the revoked machine is stolen. In the other that disk is empty. Admitting it gives the thief the mask keys, and refusing it strands the chunk.
+Only refusing can be undone: the files stay on the revoked disk, and the manual's copy returns every matrix. Copying them automatically would trust a revoked machine's bytes, whose checksum is not cryptographic.

@@ -130,6 +130,7 @@ def test_images_from_before_two_retirements_keep_their_chunks_and_repeat_the_rev
             result = run_cli("credential", "sync", "-d", cluster.data_directory, exit_code=1)
             assert "coordinator-3, coordinator-4" in result.stderr
             client.confirm_access()
+        wait_until(lambda: client.get_cluster_status().can_run_jobs)
         check_product(client)
         assert [node.wait_for_exit(120) for node in nodes[3:]] == [1, 1]
         assert list_revoked_names(client) == {node.name for node in nodes[3:]}

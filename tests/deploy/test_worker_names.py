@@ -156,3 +156,19 @@ def test_restore_gives_a_provisioner_no_worker_of_its_namesake_in_another_cluste
     assert not view.workers and not view.counted_names
     join_cluster(create_offline_token(cluster, "node"), Path("node"))
     assert load_identity(Path("node/credential")).point == 1
+
+
+def test_reconcile_keeps_a_token_that_is_created_while_it_runs(cluster, run_cli, monkeypatch):
+    for name in ("listed", "replaced"):
+        join_cluster(create_offline_token(cluster, name), Path(name))
+    tokens = []
+
+    def create_token_during_wait(client):
+        tokens.append(create_offline_token(cluster, "replaced"))
+        return client.list_workers()
+
+    monkeypatch.setattr(privmm.Client, "_list_settled_workers", create_token_during_wait)
+    Path("names").write_text("listed")
+    plan = json.loads(run_cli("worker", "reconcile", "names", "--grace-s", 0, "--json").stdout)
+    assert (plan["revoked"], plan["pending"]) == ([], ["replaced"])
+    join_cluster(tokens[0], Path("successor"))

@@ -11,6 +11,7 @@ from privmm.chunks.replication import ChunkReplicator
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.api import JOBS_KEY, create_api_application
 from privmm.coordinator.context import Context
+from privmm.coordinator.control.access.ownership import claim_store
 from privmm.coordinator.control.access.policy import admit_coordinator, wait_for_founders
 from privmm.coordinator.control.access.state_file import restore_access_state
 from privmm.coordinator.control.jobs.holders import HistoryWitness
@@ -53,6 +54,7 @@ async def serve_coordinator(
     try:
         load_mask_key_cipher(config)
         await retry_until_available(catalog.start)
+        await retry_until_available(lambda: claim_store(config, catalog))
         await check_name_is_unique(config, catalog)
         await _check_external_etcd(config, store)
         await add_checksums(catalog)

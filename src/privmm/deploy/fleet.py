@@ -226,12 +226,14 @@ def plan_revocations(
     deployment: Deployment, client: Client, plan: Reconciliation, grace_s: float
 ) -> tuple[Reconciliation, list[WorkerInfo]]:
     """Add the unlisted workers to `plan`. Also return the states on which that rests."""
-    keys, controlled_names = list_worker_keys(deployment, client)
-    unlisted = {item.name: item for item in keys if not item.is_revoked}
-    for name in (*plan.renewed, *plan.unusable, *controlled_names):
-        unlisted.pop(name, None)
+
+    def find_unlisted_keys() -> dict[str, IssuedCertificate]:
+        keys, controlled_names = list_worker_keys(deployment, client)
+        kept_names = {*plan.renewed, *plan.unusable, *controlled_names}
+        return {item.name: item for item in keys if not item.is_revoked and item.name not in kept_names}
+
     workers = client.list_workers()
-    if unlisted.keys() - {worker.name for worker in workers if worker.state != "offline"}:
+    if find_unlisted_keys().keys() - {worker.name for worker in workers if worker.state != "offline"}:
         workers = client._list_settled_workers()
     # If no worker is connected, the leader may be the one that is cut off.
     has_active_worker = any(worker.state == "active" for worker in workers)
@@ -239,7 +241,7 @@ def plan_revocations(
     joined_at = {
         item.subject: item.recorded_at for item in client.list_audit_events() if item.action == "join"
     }
-    now = time.time()
+    unlisted, now = find_unlisted_keys(), time.time()  # A token may have been created during the wait.
 
     def is_newcomer(item: IssuedCertificate) -> bool:
         last_join_at = joined_at.get(item.name, -math.inf)

@@ -38,6 +38,13 @@ class PolicyRecord(Record, frozen=True, kw_only=True):
         return max(self.changed_at, self.combined_at)
 
 
+class AuthorityRecord(Record, frozen=True, kw_only=True):
+    """The certificate authority of the cluster that owns this store. Named POLICY_NAME."""
+
+    PREFIX = "authority/"
+    common_name: str
+
+
 class AdmissionRecord(Record, frozen=True, kw_only=True):
     """The policy in a coordinator's configuration when it was last admitted, named by the coordinator."""
 

@@ -43,6 +43,7 @@ EXCLUDED_TYPES: tuple[type[Record], ...] = (
     deletion_records.DeletionRecord,
     records.RetirementRecord,
     access_records.AdmissionRecord,
+    access_records.AuthorityRecord,
     access_records.ErasureRecord,
     access_records.DeferredRevocationRecord,
     fleet_records.ControllerRecord,

@@ -1,0 +1,17 @@
+# Another cluster's store erased coordinators, and lowered T
+
+**Found by** the tester of the operator's tools, a model, in 0.4.0. The second effect is `foreign_store_lowers_threshold`.
+
+**Symptom.** Coordinators were started on another cluster's etcd, which had once retired the same default names. They erased their chunks and keys, and 8 of 24 matrices were on no disk.
+One start with another cluster's data directory lowered T from 3 to 1 for good.
+
+**Cause.** A store did not name its owner. So its erasure orders, which go by name, and the dates of its policy counted as this cluster's.
+
+**Fix.** A store records its authority, and a coordinator of another exits before it writes or obeys anything. Scoping each record to an authority was rejected: the visitor would still register there, and merge exclusions both ways.
+A store of 0.4.0 is claimed only by a coordinator whose file holds its dated policy record, so that a visitor does not lock the owner out.
+
+**Cost.** A new authority can no longer take over an old one's data directories. A backup moves the data.
+
+**The scripts.** Both wait for the coordinator to serve on the wrong store, so they now end in their set-up.
+
+**Test.** `tests/deploy/test_store_ownership.py`.
