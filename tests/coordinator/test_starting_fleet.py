@@ -1,6 +1,8 @@
 """Jobs are planned for the fleet that a controller is starting, not for its first workers."""
 
 import math
+import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -32,3 +34,16 @@ async def test_job_waits_until_most_workers_have_joined_or_no_more_join(tmp_path
         monkeypatch.setattr(job_planner, "SETTLE_TIMEOUT_S", 3600)
         leader.set_fleet(range(1, 8))  # Replacements delay no job.
         await leader.start_job(inputs)
+
+
+async def test_workers_in_a_restart_loop_defer_no_job(tmp_path, monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: 0.0, time=time.time)
+    monkeypatch.setattr(job_planner, "time", clock)
+    async with start_leader(tmp_path) as leader:
+        record = ControllerRecord(controller_id="a", max_worker_count=20, expires_at=math.inf)
+        await leader.catalog.transact({}, {(ControllerRecord, "night"): record})
+        leader.set_fleet(range(1, 7))
+        clock.monotonic = lambda: job_planner.SETTLE_TIMEOUT_S + 1
+        for worker_count in (4, 6):
+            leader.set_fleet(range(1, worker_count + 1))
+        await leader.start_job(await leader.create_inputs((8, 8, 8)))

@@ -1,5 +1,6 @@
 """The fleet controller's decisions, against a model of the cluster and the provider with a virtual clock."""
 
+import dataclasses
 import math
 import random
 from collections import Counter
@@ -7,6 +8,7 @@ from collections import Counter
 import pytest
 
 from privmm.deploy.controller.state import FleetSettings, FleetState, Launch
+from privmm.metadata.fleet_clocks import FleetClocks
 from privmm.protocol.provisioning_api import FleetView, ManagedWorker
 
 IDLE_TIMEOUT_S, COMMAND_TIMEOUT_S = 20, 60
@@ -28,11 +30,15 @@ class World:
         self.get_behavior = lambda action: (1, True, True)
         """Returns a command's duration, whether it takes effect, and whether it reports success."""
         self.list_names = lambda: set(self.machines)
+        self.clocks, self.serials, self.connected_names = FleetClocks(), Counter(), set()
+        self.compile_s, self.offline_names, self.can_report = 0, set(), True
+        """A worker uses its token `compile_s` before it connects. An offline one is healthy, but cut off."""
+        self.stops = []
 
     @property
     def usable_names(self):
         names = {name for name, at in self.machines.items() if at <= self.now and self.keys.get(name)}
-        return names - self.excluded_names
+        return names - self.excluded_names - self.offline_names
 
     def restart_controller(self):
         """Running commands outlive it."""
@@ -45,10 +51,14 @@ class World:
                 self._finish_command(command)
             if self.can_list:
                 self.state.observe_listing(self.list_names() | self.foreign_names, self.now)
-            for action in self.state.decide_actions(self._create_view(), self.now):
+            for action in self.state.decide_actions(self._create_view(), self.now) if self.can_report else ():
                 if isinstance(action, Launch):
                     assert action.name not in self.machines.keys() | self.excluded_names | self.foreign_names
                     self.joined_names.discard(action.name)
+                    self.connected_names.discard(action.name)
+                    self.serials[action.name] += 1
+                else:
+                    self.stops.append(action)
                 self.keys[action.name] = isinstance(action, Launch)
                 duration_s, *result = self.get_behavior(action)
                 self.commands.append((self.now + duration_s, action, self.state, *result))
@@ -69,10 +79,32 @@ class World:
         state.finish_action(action, "succeeded" if is_successful else "failed", self.now - 0.5)
 
     def _create_view(self):
-        self.joined_names |= self.usable_names
-        usable_names = self.usable_names if self.is_settled else set()
+        serials = {name: f"{name}/{self.serials[name]}" for name in self.keys if self.keys[name]}
+        self.joined_names |= {
+            name for name in serials if self.machines.get(name, math.inf) - self.compile_s <= self.now
+        }
+        self.connected_names |= self.usable_names
+        usable_names, demand = (
+            self.usable_names if self.is_settled else set(),
+            {"recovery_threshold": 0} | self.demand,
+        )
+        self.clocks = self.clocks.advance(
+            self.now,
+            is_idle=not (demand.pop("has_running_batch", False) or demand["job_count"]),
+            is_observable=self.is_settled,
+            unusable_serials=[serials[name] for name in serials.keys() - usable_names],
+            lost_count=len(serials.keys() & self.connected_names - usable_names),
+            key_count=len(serials),
+        )
         workers = [
-            ManagedWorker(name, has_key, name in self.joined_names, name in usable_names)
+            ManagedWorker(
+                name,
+                has_key,
+                name in self.joined_names,
+                name in usable_names,
+                name in self.connected_names,
+                self.clocks.unusable_s.get(serials.get(name), 0),
+            )
             for name, has_key in self.keys.items()
         ]
         self.certified_names |= self.joined_names
@@ -85,7 +117,9 @@ class World:
             foreign_names=set(),
             is_settled=self.is_settled,
             min_worker_count=3,
-            **{"has_running_batch": False, "recovery_threshold": 0} | self.demand,
+            idle_s=self.clocks.idle_s,
+            outage_s=self.clocks.outage_s,
+            **demand,
         )
 
 
@@ -270,3 +304,62 @@ def test_foreign_name_is_not_launched_while_the_list_omits_it():
     world.advance(120)
     assert not world.launches["w-1"] and not world.terminations["w-1"]
     assert len(world.usable_names) == 10
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_lags_outages_and_restarts_stop_no_healthy_machine(seed):
+    generator, world, created_at = random.Random(seed), World(20, join_timeout_s=600), {}
+    lag_s, world.compile_s = generator.choice([0, 10, 100]), generator.choice([0, 30, 100])
+    world.get_boot_s = lambda name: world.compile_s + generator.randrange(2, 20)
+    world.list_names = lambda: {
+        name for name in world.machines if created_at.setdefault(name, world.now) + lag_s <= world.now
+    }
+    world.demand["job_count"] = 1
+    for _ in range(25):
+        fault = generator.choice(["restart", "failover", "uplink", "workers", "none"])
+        if fault == "restart":
+            world.restart_controller()
+        elif fault != "none":
+            world.is_settled, world.can_report = fault != "failover", fault != "uplink"
+            world.offline_names = set(world.machines)
+            world.advance(generator.randrange(1, 200 if fault == "workers" else 2000))
+            world.is_settled = world.can_report = True
+            for name in generator.sample(sorted(world.offline_names), len(world.offline_names)):
+                world.offline_names.remove(name)
+                world.advance(generator.randrange(2))
+        world.advance(generator.randrange(1, 60))
+    world.advance(200)
+    assert not world.stops and len(world.usable_names) == 20
+    world.demand["job_count"] = 0
+    for _ in range(IDLE_TIMEOUT_S):
+        world.restart_controller()
+        world.advance(3)
+    assert not world.machines and not any(world.keys.values())
+
+
+def test_fleet_that_stays_offline_is_replaced_after_the_join_timeout():
+    world = start_world(join_timeout_s=300)
+    world.machines = dict.fromkeys(world.machines, math.inf)
+    world.advance(290)
+    assert not world.terminations
+    world.advance(30)
+    assert len(world.terminations) == len(world.usable_names) == 10
+
+
+def test_restarts_do_not_delay_the_replacement_of_an_offline_worker():
+    world = start_world()
+    world.machines["w-2"] = math.inf
+    for _ in range(15):
+        world.restart_controller()
+        world.advance(3)
+    assert world.terminations == {"w-2": 1}
+
+
+def test_released_name_that_is_no_longer_reserved_is_left_alone():
+    world = start_world(3, names=list("abc"))
+    world.demand["job_count"] = 0
+    world.advance(IDLE_TIMEOUT_S + 5)
+    world.settings, world.foreign_names = dataclasses.replace(world.settings, names=["a", "b"]), {"c"}
+    world.restart_controller()
+    world.advance(100)
+    assert world.terminations == dict.fromkeys("abc", 1)

@@ -1,23 +1,27 @@
 """A provisioner creates join tokens through the API, within its limit."""
 
+import asyncio
 import contextlib
 import shutil
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import privmm
 from privmm.client.transport import Transport, _RetryableError
+from privmm.coordinator.api import provisioning
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.deploy.credentials.tokens import decode_token
 from privmm.deploy.enrollment import join_cluster
 from privmm.deploy.provisioner import create_token, revoke_key
 from privmm.metadata.access_records import RenewalRecord
-from privmm.metadata.fleet_records import ProvisionedWorkerRecord
+from privmm.metadata.fleet_records import ControllerRecord, ProvisionedWorkerRecord
 from privmm.protocol.identity import load_identity
 from privmm.protocol.provisioning_api import CONTROLLER_PATH, ControllerReport, FleetView
 from tests.api.harness import Harness
@@ -219,3 +223,54 @@ def test_requests_whose_reply_is_lost_succeed_on_another_coordinator(tmp_path, m
         serial = create_token(client, "spot", 600, "a").identity.serial
         assert revoke_key(client, "spot", "a") == serial
         assert [event.action for event in client.list_audit_events()] == ["create_token", "revoke"]
+
+
+def test_late_retry_of_a_report_succeeds_and_a_takeover_keeps_the_clocks(tmp_path, monkeypatch):
+    send = Transport._send
+
+    async def repeat_after_lost_reply(transport, method, url, *arguments):
+        await send(transport, method, url, *arguments)
+        if url.path == CONTROLLER_PATH:
+            [(name, record)] = harness.get_records(ControllerRecord).items()
+            clocks = replace(record.clocks, reported_at=record.clocks.reported_at - 10)
+            writes = {(ControllerRecord, name): replace(record, expires_at=time.time() + 30, clocks=clocks)}
+            await asyncio.to_thread(harness.run, harness.catalog.transact({}, writes))
+        return await send(transport, method, url, *arguments)
+
+    monkeypatch.setattr(Transport, "_send", repeat_after_lost_reply)
+    with Harness(tmp_path / "harness", 1) as harness:
+        request = partial(harness.connect()._connection.request, "POST", CONTROLLER_PATH, FleetView)
+        reports = [
+            ControllerReport("a", 3, True),
+            ControllerReport("a", 3, False),
+            ControllerReport("b", 3, True),
+        ]
+        assert [request(report).idle_s >= 10 * count for count, report in enumerate(reports, 1)] == [True] * 3
+        with pytest.raises(privmm.InvalidInputError, match="has taken over"):
+            request(reports[1])
+
+
+def test_controller_sees_no_offline_worker_while_no_shard_serves_any(tmp_path, monkeypatch):
+    monkeypatch.setattr(provisioning, "RECONNECTION_PERIOD_S", 0)
+    with Harness(tmp_path / "harness", 1) as harness:
+        request = partial(harness.connect()._connection.request, "POST", CONTROLLER_PATH, FleetView)
+        for is_usable in (True, False):
+            harness.nodes[0].telemetry.workers = {"w": WorkerReport("w", 1, 1, 1, is_usable=is_usable)}
+            assert request(ControllerReport("a", 3, True)).is_settled == is_usable
+
+
+def test_controller_exits_when_its_credential_is_refused(cluster, run_cli, start_cli):
+    profile = enroll_provisioner(run_cli, cluster, 1)
+    commands = [item for name in ("launch", "terminate", "list") for item in (f"--{name}", "true")]
+    controller = start_cli("fleet", "run", *commands, "--max-workers", 1, "--profile", profile)
+    run_cli("credential", "revoke", "client", profile.name, "-d", cluster.data_directory)
+    assert controller.wait(120) == 1
+
+
+def test_failed_token_command_revokes_no_worker_and_uses_up_no_limit(cluster, run_cli):
+    options = "--profile", enroll_provisioner(run_cli, cluster, 3)
+    join_machine(run_cli("worker", "token", "running", *options).stdout.strip(), "running")
+    run_cli("worker", "token", "running", "node/2", *options, exit_code=1)
+    assert is_key_accepted(cluster, "running")
+    run_cli("worker", "token", "--count", 3, *options, exit_code=1)
+    assert len(run_cli("worker", "token", "--count", 2, *options).stdout.split()) == 2

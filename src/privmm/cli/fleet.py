@@ -46,7 +46,7 @@ def create_tokens(
     A known name keeps its evaluation point and any exclusion, and its earlier keys and tokens are revoked.
     With a provisioner's profile, the cluster signs the tokens.
     """
-    from privmm.deploy.provisioner import create_token
+    from privmm.deploy.provisioner import create_all_tokens
 
     if names and count:
         raise click.UsageError("one name is one identity: omit NAMES to use --count")
@@ -57,7 +57,7 @@ def create_tokens(
     else:
         with target.connect() as client:
             names = names or tuple(f"worker-{secrets.token_hex(6)}" for _ in range(count or 1))
-            tokens = [create_token(client, name, lifetime_s) for name in names]
+            tokens = create_all_tokens(client, names, lifetime_s)
     if as_json:
         print_json(
             [

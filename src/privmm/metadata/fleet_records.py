@@ -3,9 +3,11 @@
 import time
 from typing import Self
 
+import msgspec
 from msgspec.structs import replace
 
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.fleet_clocks import FleetClocks
 from privmm.metadata.records import Record, RevocationRecord
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S
 
@@ -58,6 +60,7 @@ class ControllerRecord(Record, frozen=True, kw_only=True):
     controller_id: str
     max_worker_count: int
     expires_at: float
+    clocks: FleetClocks = msgspec.field(default_factory=FleetClocks)
 
 
 def count_launchable_workers(catalog: Catalog) -> int:

@@ -67,7 +67,10 @@ class ManagedWorker(Reply, frozen=True):
     name: str
     has_live_key: bool
     has_joined: bool
+    """Whether it has used its token, which precedes the compilation of its kernels."""
     is_usable: bool
+    has_connected: bool = False
+    unusable_s: float = 0.0
 
 
 class FleetView(Reply, frozen=True, kw_only=True):
@@ -81,10 +84,12 @@ class FleetView(Reply, frozen=True, kw_only=True):
     max_new_name_count: int
     """How many names other than `counted_names` the credential's limit admits."""
     is_settled: bool
-    """False in a failover, in which running workers seem offline."""
+    """False in a failover, and while no shard serves any worker. Running workers then seem unusable."""
+    idle_s: float | None = None
+    outage_s: float | None = None
+    """These, and each worker's `unusable_s`, are those of `FleetClocks`."""
     job_count: int
     """Queued and running."""
-    has_running_batch: bool
     min_worker_count: int
     """2T + 1."""
     recovery_threshold: int

@@ -6,6 +6,7 @@ a count over the mirror is exact.
 
 import hashlib
 import time
+from collections.abc import Callable
 from functools import partial
 
 from privmm.coordinator.api.enrollment import WorkerSigner
@@ -25,6 +26,7 @@ from privmm.coordinator.control.access.worker_keys import (
 )
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import LOST_ACCESS_MESSAGE, has_lost_access_changes
+from privmm.metadata.fleet_clocks import MAX_REPORT_GAP_S, FleetClocks
 from privmm.metadata.fleet_records import ControllerRecord, ProvisionedWorkerRecord
 from privmm.metadata.records import CoordinatorRecord, ExclusionRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
@@ -153,32 +155,44 @@ async def list_provisioned_keys(call: Call) -> list[ProvisionedKey]:
     ]
 
 
-async def _renew_lease(call: Call, body: ControllerReport) -> None:
-    def is_fresh(record: ControllerRecord | None) -> bool:
-        min_expires_at = time.time() + 2 / 3 * _CONTROLLER_LEASE_S
-        return bool(
-            record and record.controller_id == body.controller_id and record.expires_at > min_expires_at
-        )
+def _take_over(call: Call, body: ControllerReport, transaction: Transaction) -> None:
+    record = transaction.get(ControllerRecord, call.actor)
+    if record is None or record.controller_id != body.controller_id:
+        _store_lease(call, body, record.clocks if record else FleetClocks(), transaction)
 
-    def build(transaction: Transaction) -> None:
-        if not body.is_first:
-            _check_controller(call, transaction, body.controller_id)
-        if not is_fresh(transaction.get(ControllerRecord, call.actor)):  # So a retry writes nothing.
-            record = ControllerRecord(
-                controller_id=body.controller_id,
-                max_worker_count=body.max_worker_count,
-                expires_at=time.time() + _CONTROLLER_LEASE_S,
-            )
-            transaction.put(call.actor, record)
 
-    if not is_fresh(call.api.catalog.get(ControllerRecord, call.actor)):
-        await call.commit(build)
+def _store_lease(call: Call, body: ControllerReport, clocks: FleetClocks, transaction: Transaction) -> None:
+    record = ControllerRecord(
+        controller_id=body.controller_id,
+        max_worker_count=body.max_worker_count,
+        expires_at=time.time() + _CONTROLLER_LEASE_S,
+        clocks=clocks,
+    )
+    transaction.put(call.actor, record)
+
+
+async def _renew_lease(
+    call: Call, body: ControllerReport, advance_clocks: Callable[[FleetClocks], FleetClocks]
+) -> FleetClocks:
+    """A late attempt changes no owner, so this needs no fence."""
+
+    def build(transaction: Transaction) -> FleetClocks:
+        _check_controller(call, transaction, body.controller_id)
+        record = transaction.get(ControllerRecord, call.actor)
+        clocks = advance_clocks(stored := record.clocks if record else FleetClocks())
+        is_due = abs(clocks.reported_at - stored.reported_at) > MAX_REPORT_GAP_S / 3
+        if is_due or clocks.list_running() != stored.list_running():
+            _store_lease(call, body, clocks, transaction)
+        return clocks
+
+    return await run_transaction(call.api.catalog, build)
 
 
 @routes.add("POST", CONTROLLER_PATH, role="provisioner")
 async def report_controller(call: Call, body: ControllerReport) -> FleetView:
     """Renew a fleet controller's lease and its workers' certificates, and describe the demand for workers."""
-    await _renew_lease(call, body)
+    if body.is_first:
+        await call.commit(partial(_take_over, call, body))
     started_at, catalog = time.monotonic(), call.api.catalog
     status, reports = await read_cluster_status(call.api)
     now, records = time.time(), dict(catalog.get_all(ProvisionedWorkerRecord))
@@ -194,19 +208,46 @@ async def report_controller(call: Call, body: ControllerReport) -> FleetView:
         list_counted_names(catalog, call.actor),
         call.request[IDENTITY_KEY].max_worker_count,
     )
+    keys = {name: item.serial for name, item in managed.items() if item.has_live_key(catalog, now)}
+    unusable_serials = {serial for name, serial in keys.items() if name not in usable_names}
+    connected_serials = {worker.serial for worker in workers}
+    job_count = status.job_counts["queued"] + status.job_counts["running"]
+    has_running_batch = any(batch.state == "running" for batch in status.batches)
+    is_settled = (
+        any(node.is_leader for node in status.coordinators)
+        and started_at > call.api.context.membership.epoch_observed_at + RECONNECTION_PERIOD_S
+        and (bool(usable_names) or not status.worker_counts["active"])
+    )
+    advance_clocks = partial(
+        FleetClocks.advance,
+        now=now,
+        is_idle=not (job_count or has_running_batch),
+        is_observable=is_settled,
+        unusable_serials=unusable_serials,
+        lost_count=len(unusable_serials & connected_serials),
+        key_count=len(keys),
+    )
+    clocks = await _renew_lease(call, body, advance_clocks)
     view = FleetView(
         workers=[
-            ManagedWorker(name, item.has_live_key(catalog, now), item.has_joined, name in usable_names)
+            ManagedWorker(
+                name,
+                name in keys,
+                item.has_joined,
+                name in usable_names,
+                item.serial in connected_serials,
+                clocks.unusable_s.get(item.serial, 0.0),
+            )
             for name, item in managed.items()
         ],
         excluded_names=set(catalog.get_all(ExclusionRecord)),
         foreign_names=live_names - managed.keys(),
         counted_names=counted_names,
         max_new_name_count=int(min(limit - len(counted_names), body.max_worker_count)),
-        is_settled=any(node.is_leader for node in status.coordinators)
-        and started_at > call.api.context.membership.epoch_observed_at + RECONNECTION_PERIOD_S,
-        job_count=status.job_counts["queued"] + status.job_counts["running"],
-        has_running_batch=any(batch.state == "running" for batch in status.batches),
+        is_settled=is_settled,
+        idle_s=clocks.idle_s,
+        outage_s=clocks.outage_s,
+        job_count=job_count,
         min_worker_count=2 * status.collusion_threshold + 1,
         recovery_threshold=max((plan.layout.code.recovery_threshold for plan in plans if plan), default=0),
         bottleneck=status.workload.bottleneck,

@@ -69,7 +69,7 @@ class FleetController:
         """A SIGKILL then leaves at most one name with a token and no launch."""
 
     def run(self) -> None:
-        """Run until interrupted, which leaves the machines running. Raise once another has taken over."""
+        """Run until interrupted, which leaves the machines running. Raise on a permanent error."""
         threading.Thread(target=self._list_machines, daemon=True).start()
         is_first, connection = True, self._client._connection
         while True:
@@ -80,9 +80,9 @@ class FleetController:
             try:
                 view = connection.request("POST", CONTROLLER_PATH, FleetView, body)
             except ClusterUnavailableError as error:
+                if not error.kind.is_transient:
+                    raise
                 _logger.warning("cluster_unavailable", extra={"error": str(error)})
-                with self._state_lock:
-                    self._state.observe_outage()
             else:
                 is_first = False
                 self._start_actions(view, now)

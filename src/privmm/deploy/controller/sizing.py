@@ -22,7 +22,6 @@ class FleetSizer:
         self.target_count = 0
         self._has_started = False
         """Whether a job has been queued since the fleet was last released."""
-        self._idle_since: float | None = None
         self._trend, self._trend_since = "", 0.0
         self._peak_usable_count = 0
         self._release_delay_s = 0.0
@@ -31,11 +30,7 @@ class FleetSizer:
         """The largest since `_trend_since`."""
 
     def update_target(self, view: FleetView, machine_count: int, now: float) -> None:
-        if view.job_count or view.has_running_batch:
-            self._idle_since = None
-        elif self._idle_since is None:
-            self._idle_since = now
-        if self._idle_since is not None and now - self._idle_since >= self._idle_timeout_s:
+        if view.idle_s is not None and view.idle_s >= self._idle_timeout_s:
             self._has_started, self.target_count = False, 0
         elif self._has_started:
             usable_count = sum(worker.is_usable for worker in view.workers)

@@ -1,7 +1,7 @@
 """Which machines to launch and to terminate. It does no I/O, and the clock is passed in.
 
-All of this state is soft. The cluster stores a name's token before its launch, and the revocation of its key
-before its termination, so a restarted controller continues from the cluster's view and the provider's list.
+All of this state is soft. The cluster stores a name's token before its launch, the revocation of its key
+before its termination, and the clocks. So a restarted controller continues from the view and the listing.
 """
 
 import itertools
@@ -60,7 +60,8 @@ class _Machine:
     """Infinite while an action runs. A view or a listing from before then says nothing about this name."""
     launched_at: float | None = None
     """Set until the worker is usable."""
-    unusable_since: float | None = None
+    usable_at: float = -math.inf
+    """When its worker was last usable or could not be observed. An earlier listing proves no loss."""
     has_existed: bool = False
     must_be_listed: bool = False
     """A provider may list a new machine late. Once it has, or the launch has failed, absence is final."""
@@ -68,6 +69,8 @@ class _Machine:
     """Consecutive launches that gave no usable worker."""
     join_timeout_count: int = 0
     stop_count: int = 0
+    is_stopping: bool = False
+    """From a Stop until a listing lacks the machine."""
     retry_at: float = -math.inf
 
 
@@ -87,11 +90,6 @@ class FleetState:
     def observe_listing(self, names: Collection[str], started_at: float) -> None:
         self._listed_names, self._listed_at = frozenset(names), started_at
 
-    def observe_outage(self) -> None:
-        """Time without a leader counts against no worker."""
-        for machine in self._machines.values():
-            machine.unusable_since = None
-
     def finish_action(self, action: Launch | Stop, outcome: Outcome, now: float) -> None:
         machine = self._machines[action.name]
         machine.action_ended_at = now
@@ -105,10 +103,8 @@ class FleetState:
 
     def decide_actions(self, view: FleetView, now: float) -> list[Launch | Stop]:
         """`now` is when `view` was requested. Each returned action must be passed to `finish_action`."""
-        if not view.is_settled:
-            self.observe_outage()
-        workers = {worker.name: worker for worker in view.workers}
         changing_names = {name for name, item in self._machines.items() if item.action_ended_at >= now}
+        workers = {worker.name: worker for worker in view.workers if self._is_owned(worker)}
         self._foreign_names |= self._listed_names - workers.keys() - changing_names
         stops, kept = list[Stop](), list[ManagedWorker]()
         for worker in (worker for name, worker in workers.items() if name not in changing_names):
@@ -139,6 +135,12 @@ class FleetState:
             self._machines[action.name].action_ended_at = math.inf
         return actions
 
+    def _is_owned(self, worker: ManagedWorker) -> bool:
+        """A released name that is no longer reserved may be another user's machine by now."""
+        settings, name = self._settings, worker.name
+        is_reserved = name in settings.names or name.startswith(f"{settings.name_prefix}-")
+        return is_reserved or worker.has_live_key or self._machines[name].is_stopping
+
     def _is_listing_current(self, name: str) -> bool:
         return self._listed_at > self._machines[name].action_ended_at
 
@@ -146,37 +148,30 @@ class FleetState:
         machine, is_current = self._machines[worker.name], self._is_listing_current(worker.name)
         is_listed = is_current and worker.name in self._listed_names
         machine.has_existed |= is_listed or worker.has_joined
-        machine.must_be_listed |= is_listed or worker.has_joined
+        machine.must_be_listed |= is_listed
         if not worker.has_live_key:
+            machine.is_stopping &= is_listed or not is_current
             delay_s = _get_retry_delay_s(_TERMINATION_DELAY_S, machine.stop_count)
             return "revoked" if is_listed and now >= machine.action_ended_at + delay_s else None
         if worker.name in view.excluded_names:
             return "excluded"
-        if worker.is_usable:  # Whatever the list says: it may be truncated.
+        if worker.is_usable:
             if machine.launched_at is not None:
                 self._join_durations_s.append(now - machine.launched_at)
-            machine.launched_at = machine.unusable_since = None
-            machine.failure_count = machine.join_timeout_count = 0
+            machine.launched_at, machine.failure_count, machine.join_timeout_count = None, 0, 0
+        if worker.is_usable or not view.is_settled:  # Whatever the list says: it may be truncated.
+            machine.usable_at = now
             return None
-        if not view.is_settled:
-            return None
-        if machine.unusable_since is None:
-            machine.unusable_since = now
-        if (
-            machine.must_be_listed
-            and is_current
-            and not is_listed
-            and self._listed_at >= machine.unusable_since
-        ):
+        if machine.must_be_listed and is_current and not is_listed and self._listed_at > machine.usable_at:
             return "gone"
-        unusable_s = now - machine.unusable_since
-        if machine.launched_at is None and worker.has_joined:
-            return "offline" if unusable_s >= OFFLINE_TIMEOUT_S else None
-        # Only a launch command that outlives an earlier controller can still create an unknown machine.
-        timeout_s = (
-            self._get_join_timeout_s(machine) if machine.has_existed else self._settings.command_timeout_s
-        )
-        if unusable_s < timeout_s:
+        if worker.has_connected:
+            outage_timeout_s = max(OFFLINE_TIMEOUT_S, self._settings.join_timeout_s or _FIRST_JOIN_TIMEOUT_S)
+            is_overdue = worker.unusable_s >= OFFLINE_TIMEOUT_S or (view.outage_s or 0) >= outage_timeout_s
+            return "offline" if is_overdue else None
+        timeout_s = self._get_join_timeout_s(machine)
+        if not machine.has_existed:  # An earlier controller's launch command may still run.
+            timeout_s = max(timeout_s, self._settings.command_timeout_s)
+        if min(worker.unusable_s, now - machine.action_ended_at) < timeout_s:
             return None
         machine.join_timeout_count += 1
         return "never_joined"
@@ -190,6 +185,7 @@ class FleetState:
         return min(timeout_s * 2.0 ** min(machine.join_timeout_count, 16), TOKEN_LIFETIME_S)
 
     def _create_stop(self, name: str, cause: StopCause) -> Stop:
+        self._machines[name].is_stopping = True
         return Stop(name, cause, self._machines[name].has_existed)
 
     def _choose_launches(
@@ -205,7 +201,7 @@ class FleetState:
         launches = [Launch(name) for name in names if self._machines[name].retry_at <= now]
         for name in (launch.name for launch in launches):
             machine = self._machines[name]
-            machine.launched_at, machine.unusable_since, machine.stop_count = now, None, 0
+            machine.launched_at, machine.stop_count = now, 0
         return launches
 
     def _iterate_names(self, unavailable_names: set[str]) -> Iterator[str]:

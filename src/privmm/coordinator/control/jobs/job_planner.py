@@ -65,6 +65,7 @@ class JobPlanner:
         self._usable_sizes: list[int] = []
         self._responsive_sizes: list[int] = []
         """The memory of the largest worker at each point."""
+        self._peak_count, self._grown_at = 0, -math.inf
         self._resized_at = -math.inf
         self._is_fleet_starting = True
 
@@ -82,12 +83,14 @@ class JobPlanner:
         if len(self._usable_sizes) != self.usable_count:
             self._resized_at = time.monotonic()
         self.usable_count, self.responsive_count = len(self._usable_sizes), len(self._responsive_sizes)
+        if not 0 < self.usable_count <= self._peak_count:  # A worker that returns is no sign of further ones.
+            self._peak_count, self._grown_at = self.usable_count, time.monotonic()
         self._is_fleet_starting |= not self.usable_count
 
     def _defer_while_fleet_starts(self, job: JobRecord) -> None:
         """A plan for a controller's first workers would have a small code, and shut out the later ones."""
         is_incomplete = self.usable_count < _MIN_ELIGIBLE_FRACTION * count_launchable_workers(self._catalog)
-        self._is_fleet_starting &= is_incomplete and time.monotonic() < self._resized_at + SETTLE_TIMEOUT_S
+        self._is_fleet_starting &= is_incomplete and time.monotonic() < self._grown_at + SETTLE_TIMEOUT_S
         if self._is_fleet_starting and time.time() < (job.submitted_at + job.deadline_at) / 2:
             raise PlanDeferredError("the fleet is starting")
 

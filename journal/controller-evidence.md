@@ -1,0 +1,33 @@
+# The controller replaces a machine only on evidence about that machine
+
+## Problem
+
+A tester, a model, found ten bugs in the controller of 0.4.0. In four it terminated a whole healthy fleet. It read "not usable" as "offline", whatever the cause, "has used its token" as "has been running",
+and it measured every timeout on its own clock, which a restart reset and an outage did not stop.
+
+## Rule
+
+The cluster keeps the clocks in the controller's record, and `FleetClocks.advance` is the one function that moves them. A worker's clock runs only between reports at most 15 s apart,
+while a leader answers and a shard serves some worker. It stays at 0 while several workers that had connected, and over a fifth, are unusable. Then an outage clock runs instead, up to the join timeout.
+
+## Options
+
+All were judged by reading, and the last by `test_lags_outages_and_restarts_stop_no_healthy_machine`.
+
+| option | result |
+|---|---|
+| A guard for each kind of outage, in the controller | Rejected. A restart would still reset the idle time, and a retried request would still hide an outage. |
+| The controller sends its clocks with each lease renewal | Rejected. Two controllers that take over from each other every 4 s never renew. |
+| The time at which each worker became unusable | Rejected. It includes an outage that cut off the controller too. |
+| A mass outage only raises the timeout | Rejected. Once fewer than a fifth are left to reconnect, their clocks have long passed 30 s. |
+| **Accumulated durations, in the cluster** | Chosen. |
+
+## Cost
+
+The record is written every 5 s in place of 20, and whenever the set of unusable workers changes. A machine that vanishes before any list has shown it is replaced after 30 s, and not at once.
+A name whose controller was killed between its token and its launch waits for the join timeout.
+
+## Limits
+
+If only the workers are cut off, for longer than the join timeout, they are replaced: the controller cannot tell them from dead ones. The slowest recent join, and the doubling of a name's timeout, are still the process's own.
+Each failed launch still leaves a revocation for 30 days.
