@@ -119,7 +119,8 @@ def test_repeated_forget_and_renewal_change_nothing(harness):
             yield harness.get_records(record_type).get("w")
 
     worker, renewal = WorkerRecord(point=1, seen_at=time.time()), RenewalRecord(expires_at=time.time())
-    assert list(post_twice("/v1/workers/forget", {"names": ["w"]}, WorkerRecord, worker)) == [None, worker]
+    first, second = post_twice("/v1/workers/forget", {"names": ["w"]}, WorkerRecord, worker)
+    assert not first.is_listed(time.time()) and second == worker
     first, second = post_twice("/v1/renewals", {"names": ["w"], "lifetime_s": 3600}, RenewalRecord, renewal)
     assert first.expires_at > renewal.expires_at and second == renewal
 

@@ -18,12 +18,13 @@ from tests.deploy.test_rollback import restore_disks, stop_nodes
 
 def test_rollback_over_a_retirement_is_detected(run_cli):
     with start_cluster(0, 1, coordinators=4, shards_per_coordinator=1) as cluster:
-        client = cluster.connect()
+        client = privmm.Client.from_file(cluster.profile_path, retry_timeout_s=120)
         save_images(cluster)
         run_cli("coordinator", "retire", cluster.coordinators[-1].name, "-d", cluster.data_directory)
         client.get_policy()
         restore_images(cluster)
-        assert is_suspended(client)
+        with client:
+            assert is_suspended(client)
 
 
 def test_delayed_attempt_does_not_revert_the_data_path():

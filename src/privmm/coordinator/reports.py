@@ -16,13 +16,13 @@ from yarl import URL
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.membership.registration import find_leader
 from privmm.coordinator.telemetry import Telemetry
-from privmm.errors import ClusterUnavailableError, InvalidInputError
+from privmm.errors import ClusterUnavailableError
 from privmm.machine import count_cores
 from privmm.metadata.access_records import AdmissionRecord, ErasureRecord
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.records import CoordinatorRecord, RetirementRecord
 from privmm.protocol.api import Reply
-from privmm.protocol.identity import load_identity
+from privmm.protocol.identity import load_serials
 from privmm.protocol.operations_api import CoordinatorInfo
 from privmm.protocol.status_api import Workload
 
@@ -63,13 +63,6 @@ def _measure_cpu_time() -> float:
             times = psutil.Process(process_id).cpu_times()
             total_s += times.user + times.system + times.children_user + times.children_system
     return total_s
-
-
-def load_serials(credential_directory: Path) -> tuple[str, ...]:
-    """Return none while the credential is being replaced."""
-    with contextlib.suppress(InvalidInputError):
-        return load_identity(credential_directory).serials
-    return ()
 
 
 def create_local_report(context: Context) -> NodeReport:

@@ -246,6 +246,8 @@ class CoordinatorRecord(Record, frozen=True, kw_only=True):
     endpoint: Endpoint
     shard_count: int
     is_retiring: bool = False
+    serials: tuple[str, ...] = ()
+    """The `Identity.serials` with which it has started."""
     """A retiring coordinator serves its chunks, and takes no new chunks or stripes."""
 
 
@@ -265,7 +267,6 @@ class SeenCoordinatorRecord(Record, frozen=True, kw_only=True):
     PREFIX = "seen-coordinators/"
     endpoint: Endpoint
     serials: tuple[str, ...] = ()
-    """The `Identity.serials` with which it last ran."""
 
 
 class ExclusionRecord(Record, frozen=True, kw_only=True):

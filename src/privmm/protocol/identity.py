@@ -188,6 +188,13 @@ def load_identity(credential_directory: Path) -> Identity:
     return get_certificate_identity(load_certificate(credential_directory))
 
 
+def load_serials(credential_directory: Path) -> tuple[str, ...]:
+    """Return none while the credential is being replaced."""
+    with contextlib.suppress(InvalidInputError):
+        return load_identity(credential_directory).serials
+    return ()
+
+
 def derive_coordinator_key(credential_directory: Path, purpose: bytes) -> bytes:
     """Return 32 secret bytes from the worker issuer's key, which all coordinators and their images hold.
 

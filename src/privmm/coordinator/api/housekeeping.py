@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from privmm.chunks.owners import get_owner_index
 from privmm.coordinator.api.matrices import mark_deleted
 from privmm.coordinator.api.routing import ApiState
-from privmm.coordinator.reports import load_serials
 from privmm.coordinator.telemetry import Telemetry
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.access_records import JoinRecord, RenewalRecord, RevokedIdentityRecord
@@ -53,13 +52,12 @@ logger = logging.getLogger(__name__)
 
 async def run_housekeeping(api: ApiState) -> None:
     """Run after a change of a record, at the next expiry of a matrix or job, or after IDLE_INTERVAL_S."""
-    changed, swept_at, config = asyncio.Event(), 0.0, api.context.config
+    changed, swept_at = asyncio.Event(), 0.0
     api.catalog.subscribe(lambda *_: changed.set())
     while True:
         await asyncio.sleep(MIN_INTERVAL_S)
         try:
-            serials = {config.name: load_serials(config.credential_directory)}
-            await record_seen_nodes(api.catalog, api.context.get_telemetry(), serials)
+            await record_seen_nodes(api.catalog, api.context.get_telemetry())
             if api.context.membership.is_leader:
                 await remove_obsolete_records(api)
                 if time.monotonic() > swept_at + REQUEST_SWEEP_INTERVAL_S:
@@ -83,9 +81,7 @@ def _get_sleep_duration(api: ApiState) -> float:
     return max(0.0, min(IDLE_INTERVAL_S, next_expiry_at - time.time()))
 
 
-async def record_seen_nodes(
-    catalog: Catalog, telemetry: Telemetry, own_serials: Mapping[str, tuple[str, ...]]
-) -> None:
+async def record_seen_nodes(catalog: Catalog, telemetry: Telemetry) -> None:
     now = time.time()
     writes: list[tuple[RecordKey, Record]] = [
         (
@@ -112,9 +108,8 @@ async def record_seen_nodes(
         ):
             writes.append(((WorkerRecord, name), replace(record, seen_at=departed_at)))
     for name, coordinator in catalog.get_all(CoordinatorRecord).items():
-        stored = catalog.get(SeenCoordinatorRecord, name)
-        serials = own_serials.get(name) or (stored.serials if stored else ())
-        if stored != (seen := SeenCoordinatorRecord(endpoint=coordinator.endpoint, serials=serials)):
+        seen = SeenCoordinatorRecord(endpoint=coordinator.endpoint, serials=coordinator.serials)
+        if catalog.get(SeenCoordinatorRecord, name) != seen:
             writes.append(((SeenCoordinatorRecord, name), seen))
     for start in range(0, len(writes), MAX_TRANSACTION_OPERATIONS):
         await catalog.transact({}, dict(writes[start : start + MAX_TRANSACTION_OPERATIONS]))

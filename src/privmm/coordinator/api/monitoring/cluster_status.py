@@ -280,7 +280,7 @@ async def read_reports(
     reports = await gather(api.context)
     for report in reports:
         with contextlib.suppress(ClusterUnavailableError):  # A full store can still be described.
-            await record_seen_nodes(api.catalog, report.telemetry, {report.coordinator.name: report.serials})
+            await record_seen_nodes(api.catalog, report.telemetry)
     return reports
 
 

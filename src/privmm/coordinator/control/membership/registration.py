@@ -23,6 +23,7 @@ from privmm.protocol.identity import (
     get_certificate_identity,
     load_certificate,
     load_identity,
+    load_serials,
 )
 from privmm.runtime import run_until_stopped
 
@@ -93,6 +94,7 @@ class Membership:
     def __init__(self, config: CoordinatorConfig, catalog: Catalog) -> None:
         self._config = config
         self._catalog = catalog
+        self._serials = load_serials(config.credential_directory)
         self._key: RecordKey = (CoordinatorRecord, config.name)
         self._revision = UNREGISTERED_REVISION
         self.leases = Leases(catalog)
@@ -154,6 +156,7 @@ class Membership:
             endpoint=self._config.endpoint,
             shard_count=self._config.shard_count,
             is_retiring=is_draining(self._catalog, self._config.name),
+            serials=self._serials,
         )
 
     def _is_record_outdated(self) -> bool:
