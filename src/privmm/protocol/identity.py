@@ -190,7 +190,7 @@ def load_identity(credential_directory: Path) -> Identity:
 
 def load_serials(credential_directory: Path) -> tuple[str, ...]:
     """Return none while the credential is being replaced."""
-    with contextlib.suppress(InvalidInputError):
+    with contextlib.suppress(PrivmmError):
         return load_identity(credential_directory).serials
     return ()
 

@@ -29,10 +29,10 @@ routes = RouteTable()
 
 async def index_coordinator_serials(context: Context) -> dict[str, str]:
     """Return the names of the running and stopped coordinators, by each serial that would revoke one."""
-    serials = {report.coordinator.name: report.serials for report in await gather_reports(context)}
+    serials = [(report.coordinator.name, report.serials) for report in await gather_reports(context)]
     names, seen = list_coordinator_names(context.catalog), context.catalog.get_all(SeenCoordinatorRecord)
-    serials = {name: seen[name].serials for name in names & seen.keys()} | serials
-    return {serial: name for name, items in serials.items() for serial in items}
+    serials += [(name, seen[name].serials) for name in names & seen.keys()]
+    return {serial: name for name, items in serials for serial in items}
 
 
 async def _name_coordinators(call: Call, revocations: list[Revocation]) -> list[Revocation]:
