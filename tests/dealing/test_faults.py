@@ -39,6 +39,10 @@ def list_direct_workers(mesh):
     return [worker for worker in mesh.workers if worker.direct_tiles]
 
 
+def has_stopped_dealing(mesh):
+    return any(isinstance(event, DealingTimedOut) for event in mesh.events)
+
+
 def count_pulls(worker):
     return len(worker.list_received(messages.PullSubshares))
 
@@ -202,7 +206,7 @@ def test_a_tenth_of_the_fleet_cannot_stop_dealing(recipient_count):
         mesh.state.dealing_state.receive_report(worker, messages.DealingFailed(dealing.id))
     mesh.order_share()
     mesh.run_until_idle()
-    assert list_direct_workers(mesh) == mesh.workers[:2] and DealingTimedOut() not in mesh.events
+    assert list_direct_workers(mesh) == mesh.workers[:2] and not has_stopped_dealing(mesh)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a firewalled worker makes the same request")

@@ -77,6 +77,8 @@ class SendSegment(Message, frozen=True):
     """A recipient needs the subshares of this many dealers, and of one more for each mask."""
     dealer_memory_bytes: int = 1 << 24
     """What this shard's dealings may take of each dealer's memory."""
+    is_forced: bool = True
+    """Whether the shard keeps dealing while the direct path would be faster."""
 
 
 class PlaceSegments(Message, frozen=True):

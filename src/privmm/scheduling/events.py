@@ -84,7 +84,9 @@ class CollectorsTimed(Message, frozen=True):
 
 
 class DealingTimedOut(Message, frozen=True):
-    """For most of its recipients, which are more than the malicious workers."""
+    """For most of its recipients, of which most are honest."""
+
+    size_class: int
 
 
 class PeerTrafficCounted(Message, frozen=True):

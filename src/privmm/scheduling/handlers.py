@@ -66,7 +66,7 @@ class EventHandlers:
             ),
             RolePauses: roles.restore_pauses,
             events.CollectorsTimed: lambda event, _: roles.record_delays(event.delays_s),
-            events.DealingTimedOut: lambda event, now: roles.pause_fleet(now),
+            events.DealingTimedOut: self._pause_peer_paths,
             events.PeerTrafficCounted: self._count_peer_traffic,
             events.CellClosed: self._close_cell,
         }
@@ -299,6 +299,13 @@ class EventHandlers:
         if cell.state is CellState.RECEIVING:
             authors = self._fleet.find_workers(event.worker_keys) & self._fleet.usable
             self._queues.repeat_tasks(cell, authors - cell.assigned, now)
+
+    def _pause_peer_paths(self, event: events.DealingTimedOut, now: float) -> None:
+        """A small job's dealing may only have waited behind those of a larger job."""
+        specs = (job.spec for job in self._window.jobs.values())
+        if not any(spec.paths.is_dealt and spec.size_class > event.size_class for spec in specs):
+            self._roles.pause_fleet(now)
+            self._prefetcher.reset_lookahead(is_forced=True)
 
     def _count_peer_traffic(self, event: events.PeerTrafficCounted, now: float) -> None:
         self._traffic[event.run_id].add(

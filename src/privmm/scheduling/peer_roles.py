@@ -42,14 +42,14 @@ class PeerRoles:
         self._collectors: dict[Cell, list[FleetWorker]] = {}
         """Of each open cell that is collected, by prime."""
         self._ported = self._stopped = self._late_collectors = NO_WORKERS
-        self._is_paused, self._pause_s, self._paused_until = False, 0.0, -math.inf
+        self.is_paused, self._pause_s, self._paused_until = False, 0.0, -math.inf
         self._max_delay_s = self.update_at = 0.0
         self.has_unsent_pauses = False
         """Whether a shard lacks one of the pauses."""
 
     def update_workers(self, now: float) -> None:
         """Derive the sets of workers from their statuses and penalties, if either has changed."""
-        self._is_paused = now < self._paused_until
+        self.is_paused = now < self._paused_until
         if self.has_unsent_pauses:
             self._send_pauses(now)
         if now < self.update_at:
@@ -203,7 +203,7 @@ class PeerRoles:
 
     def _find_candidates(self, ineligible: WorkerSet) -> WorkerSet:
         """Return the workers that may take a role, or none if most of them could be malicious."""
-        workers = NO_WORKERS if self._is_paused else self.find_peers() - ineligible
+        workers = NO_WORKERS if self.is_paused else self.find_peers() - ineligible
         return workers if has_honest_majority(len(workers), self._fleet.max_malicious_count) else NO_WORKERS
 
     def _is_slow(self, worker: FleetWorker) -> bool:

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
-from privmm.scheduling.policies import Policies
+from privmm.scheduling.peer_roles import PeerRoles
+from privmm.scheduling.policies import Policies, Policy
 from privmm.scheduling.queues import TaskQueues
 from privmm.scheduling.shares import ShareTracker
 from privmm.scheduling.state import Cell, Demand, Job, Share
@@ -15,9 +16,15 @@ from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
 class Prefetcher:
     def __init__(
-        self, fleet: Fleet, shares: ShareTracker, window: Window, queues: TaskQueues, policies: Policies
+        self,
+        fleet: Fleet,
+        shares: ShareTracker,
+        window: Window,
+        queues: TaskQueues,
+        policies: Policies,
+        roles: PeerRoles,
     ) -> None:
-        self._queues = queues
+        self._queues, self._roles = queues, roles
         self._fleet, self._shares, self._window, self._policies = fleet, shares, window, policies
         self._waves: dict[Share, Job] = {}
         """The shares of the lookahead that go out in waves, in order of first use."""
@@ -50,6 +57,14 @@ class Prefetcher:
                 cells = [cell for cell in cells if cell.job not in stalled_jobs]
             self._order_cell_shares(cells, now)
 
+    def _is_dealt(self, job: Job) -> bool:
+        return job.spec.paths.is_dealt and not self._roles.is_paused
+
+    def _get_policy(self, job: Job) -> Policy:
+        """The planner deals because the coordinators would be the limit. While dealing pauses, they are."""
+        is_paused = job.spec.paths.is_dealt and not job.spec.paths.is_forced and self._roles.is_paused
+        return self._policies["trusted" if is_paused else job.spec.limit]
+
     def _order_cell_shares(self, cells: list[Cell], now: float) -> None:
         # The shares of further cells would evict those of the first.
         for cell in cells[: max(1, self._count_cells_in_reach([cell.reused for cell in cells]))]:
@@ -68,10 +83,10 @@ class Prefetcher:
     def _build_lookahead(self) -> None:
         demands, previous_waves = self._list_next_demands(), self._waves
         self._waves, self._refresh_countdown = {}, len(demands)
-        for limit, policy in self._policies.items():
-            policy.set_lookahead([demand for demand in demands if demand.job.spec.limit == limit])
+        for policy in self._policies.values():
+            policy.set_lookahead([demand for demand in demands if self._get_policy(demand.job) is policy])
         for job, reused in itertools.chain(demands, self._iterate_paced_demands()):
-            for share in reused if self._policies[job.spec.limit].get_wave_recipients() else ():
+            for share in reused if self._get_policy(job).get_wave_recipients() else ():
                 self._waves.setdefault(share, job)
         for share in self._waves.keys() - previous_waves.keys():
             share.holders.dropped = NO_WORKERS  # They evicted it while no cell was near.
@@ -147,7 +162,7 @@ class Prefetcher:
                 counted = lacking - ((fleet.overdue | fleet.late) - shares.free_links)
                 if len(counted & shares.free_links) > tuning.WAVE_QUORUM_FRACTION * len(counted):
                     # A second dealing would cost the shard as much as the first.
-                    recipients = lacking if job.spec.paths.is_dealt else lacking & shares.open_links
+                    recipients = lacking if self._is_dealt(job) else lacking & shares.open_links
                     shares.order_share(share, recipients, job)
                 if not (workers := workers - (lacking - share.holders.held_or_pending)):
                     break
@@ -167,7 +182,7 @@ class Prefetcher:
         """Return the workers that a later wave of `share` may include."""
         if (job := self._waves.get(share)) is None:
             return NO_WORKERS
-        workers = self._policies[job.spec.limit].get_wave_recipients()
+        workers = self._get_policy(job).get_wave_recipients()
         workers &= self._fleet.find_fitting_workers(share.spec.resident_bytes)
         return workers - share.holders.ineligible - self._shares.paused - self._satisfied
 
@@ -186,7 +201,7 @@ class Prefetcher:
         # A late worker is often raced before it is overdue, so no cell may depend on one.
         timely = holders - fleet.late - fleet.expand_points(cell.assigned)
         if (count := cell.spare_count - fleet.count_points(timely)) > 0:
-            policy = self._policies[cell.job.spec.limit]
+            policy = self._get_policy(cell.job)
             recipients = policy.choose_extra_holders(cell, lacking, count, self._may_wait(cell, now))
             self._satisfied -= recipients
             for share in cell.reused:

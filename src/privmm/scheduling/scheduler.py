@@ -44,7 +44,9 @@ class Scheduler:
         policies = create_policies(self.fleet, self._shares)
         self._tasks = TaskAssigner(self.fleet, self._shares, self._queues, policies, outbox)
         self._reviewer = PlanReviewer(self.fleet, self._shares, self._queues, self.window, policies, outbox)
-        self._prefetcher = Prefetcher(self.fleet, self._shares, self.window, self._queues, policies)
+        self._prefetcher = Prefetcher(
+            self.fleet, self._shares, self.window, self._queues, policies, self.peer_roles
+        )
         self._balancer = SegmentBalancer(self.fleet, self.window, self._shares.dispatcher)
         self._handlers = EventHandlers(
             self.fleet,

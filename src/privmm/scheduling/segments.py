@@ -169,6 +169,7 @@ class SegmentDispatcher:
                     dealer_keys=dealer_keys,
                     slice_count=dealing.slice_count,
                     dealer_memory_bytes=self._get_dealer_memory_bytes(),
+                    is_forced=share.paths.is_forced,
                 )
                 share.holders.dealt |= workers
             size_bytes = int(share.spec.packed_bytes * share_count) // len(share.segments)

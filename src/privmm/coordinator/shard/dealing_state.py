@@ -3,9 +3,10 @@
 It does no I/O. The DistributorState builds and paces a dealt transfer's tiles, and this class addresses them.
 A dealing fills tile by tile, is sealed once the dealers have all tiles, and closes once no recipient waits.
 No tile is dealt twice in one dealing, so its z is never needed again: a dealer that misses a tile leaves.
+
+A wait is limited by its alternative: the time that the direct path needs for the recipients that still wait.
 """
 
-import functools
 import itertools
 import math
 import os
@@ -16,23 +17,27 @@ from privmm.coding.masks import draw_keys
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.transfer import Dealing, DistributorActions, Recipient, Transfer
 from privmm.planning.memory import count_dealing_tiles
-from privmm.planning.quorums import count_malicious_workers, count_names
+from privmm.planning.paths import count_dealt_shares
+from privmm.planning.quorums import count_malicious_workers, count_names, has_honest_majority
 from privmm.protocol import dealing_messages as messages
 from privmm.protocol.counters import Counters
 from privmm.scheduling.events import DealingTimedOut, PeerTrafficCounted
 
 _MAX_DEALER_BUFFER_BYTES = 2 << 20
-_CHECK_INTERVAL_S = 0.5
+_CHECK_INTERVAL_S = 0.05
 _DEALER_TIMEOUT_S = 2.0
-"""The wait for more than a tenth of the dealers."""
-_QUORUM_TIMEOUT_S = 300.0
-"""The wait for more than a tenth of the recipients. They may have the dealings of all other shards queued
-ahead of this one, and an honest one reports its own failure."""
+"""A tile's longest wait for dealers."""
+_MAJORITY_GRACE_S = 1.0
+"""Most recipients may take this much longer than the direct path would, as for their first handshakes."""
+_FORCED_TIMEOUT_S = 300.0
+"""A forced dealing may be slower than the direct path. An honest recipient reports its own failure."""
 _STALL_TIMEOUT_S = 3.0
 _ALL_SPARES_DURATION_S = 600.0
 _LINK_TIME_FACTOR = 10
 _STRAGGLER_FACTOR, _STRAGGLER_TIMEOUT_S = 3, 2.0
-"""The last tenth of the recipients gets this multiple of the others' time, and then this long."""
+"""The last recipients get this multiple of the others' time, and this long if no transfer needs the memory."""
+_PAUSE_FACTOR = 10
+"""A dealer that has left a dealing deals again after this multiple of that dealing's age."""
 
 
 class DealingState:
@@ -40,43 +45,56 @@ class DealingState:
         self,
         actions: DistributorActions,
         sessions: Mapping[str, Recipient],
+        transfers: Collection[Transfer],
         directory: PeerDirectory,
         totals: Counters,
         send_directly: Callable[[Transfer, Collection[Recipient], int], None],
-        on_free_memory: Callable[[], None],
+        wake_transfers: Callable[[], None],
     ) -> None:
-        """`send_directly` gets a mask of the transfer's tiles."""
+        """`sessions` and `transfers` are live views. `send_directly` gets a mask of the transfer's tiles."""
         self._actions, self._sessions, self._directory = actions, sessions, directory
-        self._totals, self._send_directly, self._on_free_memory = totals, send_directly, on_free_memory
+        self._totals, self._send_directly, self._wake_transfers = totals, send_directly, wake_transfers
+        self._transfers = transfers
         self.dealings: dict[bytes, Dealing] = {}
-        self.stalled_dealers: set[Recipient] = set()
-        """They have left a dealing with a full write buffer, and have not been writable since."""
+        self._stalled_until: dict[Recipient, float] = {}
+        """Of the dealers that have left a dealing with a full write buffer. They must also drain it."""
+        self._is_memory_awaited, self._check_at = False, math.inf
         self._needs_all_spares_until = -math.inf
         """Set when a dealing has failed for more recipients than may be malicious."""
+
+    def validate_state(self) -> None:
+        """Assert that each dealing either fills or awaits a report, and that a timer watches it."""
+        assert not self.dealings or self._check_at < math.inf
+        assert all(session.is_active for session in self._stalled_until)
+        for dealing in self.dealings.values():
+            is_filling = dealing.transfer.dealing is dealing
+            assert is_filling == (dealing.sealed_at == math.inf) == (not dealing.waiting_recipients)
+            assert not is_filling or dealing.transfer in self._transfers
+            assert dealing.waiting_recipients.keys() <= dealing.mac_keys.keys()
+            assert all(session.is_active for session in (*dealing.dealers, *dealing.waiting_recipients))
 
     # Filling.
 
     def is_ready(self, transfer: Transfer) -> bool:
         """Whether the dealers have the memory and the link capacity for the transfer's next tile."""
         if self._count_reserved_bytes(dealing := transfer.dealing) >= transfer.command.dealer_memory_bytes:
+            self._is_memory_awaited = True
             return False
-        if not dealing:
-            return True
-        writable_count = sum(dealer.is_writable for dealer in dealing.dealers)
-        is_overdue = self._actions.get_time() >= dealing.deadline
-        return is_overdue or writable_count >= min(dealing.quorum, len(dealing.dealers))
+        return not dealing or self._has_writable_quorum(dealing) or self._is_filling_late(dealing)
 
     def select_tile(self, transfer: Transfer) -> bool:
         """Select the next tile and its dealers. Return False if the transfer must wait, or has changed."""
         if not self.is_ready(transfer) or not (dealing := transfer.dealing or self._open_dealing(transfer)):
             return False
-        max_bytes = 0 if self._actions.get_time() >= dealing.deadline else _MAX_DEALER_BUFFER_BYTES
+        now = self._actions.get_time()
+        is_late = self._is_filling_late(dealing) and not self._has_writable_quorum(dealing)
+        max_bytes = 0 if is_late else _MAX_DEALER_BUFFER_BYTES
         for dealer in [item for item in dealing.dealers if not item.is_writable]:
             if dealer.get_write_buffer_size() >= max_bytes:
-                self.stalled_dealers.add(dealer)
+                self._stalled_until[dealer] = now + _PAUSE_FACTOR * (now - dealing.opened_at)
                 del dealing.dealers[dealer]
                 dealer.send_message(messages.CloseDealing(dealing.id))
-        if len(dealing.dealers) < dealing.slicing.threshold:
+        if len(dealing.dealers) < dealing.slicing.threshold or transfer.is_abandoned:
             self.abandon_transfer(transfer)
             return False
         transfer.cursor = dealing.positions.start + len(dealing.macs) + 1
@@ -97,6 +115,19 @@ class DealingState:
         if transfer.dealing:
             self.close_dealing(transfer.dealing)
 
+    def _has_writable_quorum(self, dealing: Dealing) -> bool:
+        return sum(dealer.is_writable for dealer in dealing.dealers) >= min(
+            dealing.quorum, len(dealing.dealers)
+        )
+
+    def _is_filling_late(self, dealing: Dealing) -> bool:
+        """While most dealers are backpressured, the cause may be the shard's own link."""
+        now = self._actions.get_time()
+        return now >= dealing.deadline or (
+            now >= dealing.opened_at + dealing.backlog_s + _get_link_time(dealing)
+            and 2 * sum(dealer.is_writable for dealer in dealing.dealers) >= len(dealing.dealers)
+        )
+
     def _count_reserved_bytes(self, dealing: Dealing | None) -> float:
         """Return a dealer's bytes of `dealing` so far and of all older ones, or 0 for the oldest."""
         older_dealings = itertools.takewhile(lambda item: item is not dealing, self.dealings.values())
@@ -105,17 +136,21 @@ class DealingState:
 
     def _open_dealing(self, transfer: Transfer) -> Dealing | None:
         command, gate, wall_time = transfer.command, transfer.gate, self._actions.get_wall_time()
+        now = self._actions.get_time()
+        self._stalled_until = {
+            s: at for s, at in self._stalled_until.items() if now < at or not s.is_writable
+        }
         dealers_by_point = {
             gate.get_point(session): session
             for session in filter(None, map(self._sessions.get, command.dealer_keys))
-            if session not in self.stalled_dealers
+            if session not in self._stalled_until
             and gate.admits_session(session, wall_time)
             and (entry := self._directory.get_entry(session))
             and entry.address
         }
         # Each missing dealer costs a slice, so that the spare dealers still outvote the liars.
         slice_count = max(1, command.slice_count - (len(command.dealer_keys) - len(dealers_by_point)))
-        if 2 * slice_count < command.slice_count:
+        if 2 * slice_count < command.slice_count or transfer.is_abandoned:
             self.abandon_transfer(transfer)
             return None
         if not (holders := [s for s in transfer.awaited_tiles if gate.admits_session(s, wall_time)]):
@@ -124,11 +159,14 @@ class DealingState:
         positions, slicing = _choose_tiles(transfer, transfer.find_next_tile(holders), slice_count)
         dealers = {session: self._get_index(session) for session in dealers_by_point.values()}
         dealing = transfer.dealing = Dealing(
-            os.urandom(messages.DEALING_ID_BYTES), transfer, positions, slicing, dealers
+            os.urandom(messages.DEALING_ID_BYTES), transfer, positions, slicing, dealers, now
         )
         dealing.mac_keys = {s: draw_keys(1) for s in holders if transfer.awaited_tiles[s] & dealing.mask}
-        dealing.quorum = self._get_quorum(len(dealers))
+        dealing.quorum = max(1, len(dealers) - self._count_malicious_workers())
         self.dealings[dealing.id] = dealing
+        dealing.backlog_s = sum(item.direct_s for item in self.dealings.values())
+        if self._check_at == math.inf:
+            self._set_timer()
         message = messages.OpenDealing(dealing.id, slicing, list(map(self._get_index, dealing.mac_keys)))
         for dealer in dealers:
             self._directory.send_update(dealer)
@@ -160,9 +198,8 @@ class DealingState:
                     messages.DealingSealed(*fields, dealer_indexes, timeout_s, mac_key, macs)
                 )
         dealing.sealed_at = self._actions.get_time()
-        dealing.deadline = dealing.sealed_at + _get_timeout(transfer, _QUORUM_TIMEOUT_S)
-        dealing.quorum = self._get_quorum(len(dealing.waiting_recipients))
-        self._check_dealing(dealing)
+        dealing.backlog_s = sum(item.direct_s for item in self.dealings.values() if item.waiting_recipients)
+        self._update_progress(dealing)
 
     # Sealed dealings.
 
@@ -180,11 +217,7 @@ class DealingState:
         else:
             self._report_traffic(dealing, dealing.slicing.threshold * dealing.subshare_size_bytes)
         self._remove_recipient(dealing, session)
-        if dealing.timeout_count > max(len(dealing.mac_keys) / 2, self._count_malicious_workers()):
-            self._actions.send_event(DealingTimedOut())
-            for other in [item for item in self.dealings.values() if item.waiting_recipients]:
-                other.deadline = 0.0
-                self._check_dealing(other)
+        self._review_timeouts(dealing, dealing.timeout_count)
         return True
 
     def cancel_recipients(self, dealing: Dealing, sessions: Collection[Recipient]) -> None:
@@ -193,7 +226,7 @@ class DealingState:
             self._remove_recipient(dealing, session)
 
     def remove_session(self, session: Recipient) -> None:
-        self.stalled_dealers.discard(session)
+        self._stalled_until.pop(session, None)
         for dealing in list(self.dealings.values()):
             dealing.dealers.pop(session, None)
             if session in dealing.waiting_recipients:
@@ -201,37 +234,73 @@ class DealingState:
 
     def close_dealing(self, dealing: Dealing) -> None:
         del self.dealings[dealing.id]
+        self._is_memory_awaited = False
         if dealing.transfer.dealing is dealing:
             dealing.transfer.dealing = None
             dealing.transfer.payloads.clear()
         for dealer in dealing.dealers:
             dealer.send_message(messages.CloseDealing(dealing.id))
         self._report_traffic(dealing)
-        self._actions.call_later(0, self._on_free_memory)
+        self._actions.call_later(0, self._wake_transfers)
 
     def _remove_recipient(self, dealing: Dealing, session: Recipient) -> None:
         del dealing.waiting_recipients[session]
-        dealing.quorum -= 1
+        self._update_progress(dealing)
+
+    def _update_progress(self, dealing: Dealing) -> None:
         if not dealing.waiting_recipients:
             self.close_dealing(dealing)
-        elif dealing.quorum == 0:
-            elapsed_s = self._actions.get_time() - dealing.sealed_at
-            timeout_s = _get_timeout(dealing.transfer, _STRAGGLER_TIMEOUT_S)
-            dealing.deadline = dealing.sealed_at + _STRAGGLER_FACTOR * elapsed_s + timeout_s
+        elif dealing.majority_s is None and 2 * len(dealing.waiting_recipients) <= len(dealing.mac_keys):
+            dealing.majority_s = self._actions.get_time() - dealing.sealed_at
 
-    def _check_dealing(self, dealing: Dealing) -> None:
+    def _get_sealed_timeout(self, dealing: Dealing) -> float:
+        """Return the time from the seal until the recipients that still wait get the tiles directly."""
+        command, straggler_s = dealing.transfer.command, _get_timeout(dealing.transfer, _STRAGGLER_TIMEOUT_S)
+        if dealing.majority_s is not None:
+            spare_s = _get_link_time(dealing) if self._is_memory_awaited else straggler_s
+            return _STRAGGLER_FACTOR * dealing.majority_s + dealing.direct_s + spare_s
+        if not command.is_forced:
+            return dealing.backlog_s + _MAJORITY_GRACE_S
+        if self._is_memory_awaited and not self._is_mostly_honest(len(dealing.waiting_recipients)):
+            return dealing.backlog_s + straggler_s
+        return _get_timeout(dealing.transfer, _FORCED_TIMEOUT_S)
+
+    def _set_timer(self) -> None:
+        self._check_at = self._actions.get_time() + _CHECK_INTERVAL_S
+        self._actions.call_later(_CHECK_INTERVAL_S, self._check_dealings)
+
+    def _check_dealings(self) -> None:
         """Dealers know no expiry, so the dealing of an expired or deleted sharing must close."""
-        if dealing.id not in self.dealings:
+        now, wall_time = self._actions.get_time(), self._actions.get_wall_time()
+        for dealing in list(self.dealings.values()):
+            dealing.backlog_s += now - self._check_at  # A stalled shard renews no lease, and reads no report.
+            if not dealing.waiting_recipients:
+                continue
+            if not dealing.transfer.gate.is_live(wall_time):
+                self.cancel_recipients(dealing, list(dealing.waiting_recipients))
+            elif now >= dealing.sealed_at + self._get_sealed_timeout(dealing):
+                self._review_timeouts(dealing, dealing.timeout_count + len(dealing.waiting_recipients))
+                self._time_out_dealing(dealing)
+        self._wake_transfers()
+        self._check_at = math.inf
+        if self.dealings:
+            self._set_timer()
+
+    def _review_timeouts(self, dealing: Dealing, timeout_count: int) -> None:
+        """Stop dealing if `dealing` has timed out for most recipients. Larger jobs may only have delayed it."""
+        if 2 * timeout_count <= len(dealing.mac_keys) or not self._is_mostly_honest(timeout_count):
             return
-        sessions = list(dealing.waiting_recipients)
-        is_live = dealing.transfer.gate.is_live(self._actions.get_wall_time())
-        if not sessions:
-            self.close_dealing(dealing)
-        elif is_live and self._actions.get_time() < dealing.deadline:
-            self._actions.call_later(_CHECK_INTERVAL_S, functools.partial(self._check_dealing, dealing))
-        else:
-            if is_live:
-                self._fall_back(dealing.transfer, sessions, dealing.mask)
+        size_class = dealing.transfer.command.size_class
+        self._actions.send_event(DealingTimedOut(size_class))
+        for transfer in self._transfers:
+            transfer.is_abandoned |= transfer.command.size_class <= size_class
+        for other in list(self.dealings.values()):
+            if other.transfer.command.size_class <= size_class:
+                self._time_out_dealing(other)
+
+    def _time_out_dealing(self, dealing: Dealing) -> None:
+        if sessions := list(dealing.waiting_recipients):
+            self._fall_back(dealing.transfer, sessions, dealing.mask)
             self.cancel_recipients(dealing, sessions)
 
     def _fall_back(self, transfer: Transfer, sessions: Collection[Recipient], mask: int) -> None:
@@ -247,9 +316,8 @@ class DealingState:
         self._actions.send_event(PeerTrafficCounted(run_id, dealing.unreported_bytes, 0, peer_bytes))
         dealing.unreported_bytes = 0
 
-    def _get_quorum(self, count: int) -> int:
-        """Return how many of `count` workers to wait for: all but a tenth of the fleet, and at least half."""
-        return max(count - self._count_malicious_workers(), math.ceil(count / 2))
+    def _is_mostly_honest(self, worker_count: int) -> bool:
+        return has_honest_majority(worker_count, self._count_malicious_workers())
 
     def _count_malicious_workers(self) -> int:
         return count_malicious_workers(count_names(self._sessions))
@@ -266,6 +334,12 @@ def _get_timeout(transfer: Transfer, min_timeout_s: float) -> float:
         min_timeout_s
         + _LINK_TIME_FACTOR * transfer.share.packed_bytes / transfer.command.link_bytes_per_second
     )
+
+
+def _get_link_time(dealing: Dealing) -> float:
+    """Return a typical link's time for ten such dealings, as a dealer and as a recipient."""
+    size_bytes = dealing.dealer_size_bytes + dealing.recipient_size_bytes
+    return _LINK_TIME_FACTOR * size_bytes / dealing.transfer.command.link_bytes_per_second
 
 
 def _choose_tiles(transfer: Transfer, position: int, slice_count: int) -> tuple[range, Slicing]:

@@ -80,7 +80,13 @@ class DistributorState:
         self.transfers: dict[tuple[SegmentSpec, bool], Transfer] = {}
         """By segment, and by whether it is dealt."""
         self.dealing_state = DealingState(
-            actions, sessions, directory, totals, self._send_directly, self._wake_dealt_transfers
+            actions,
+            sessions,
+            self.transfers.values(),
+            directory,
+            totals,
+            self._send_directly,
+            self._wake_dealt_transfers,
         )
         self._sequence = itertools.count()
         self._encoding: set[Transfer] = set()
@@ -124,7 +130,6 @@ class DistributorState:
 
     def resume_session(self, session: Recipient) -> None:
         """`session` has become writable."""
-        self.dealing_state.stalled_dealers.discard(session)
         for transfer in list(self.transfers.values()):
             if session in (transfer.dealing.dealers if transfer.dealing else transfer.awaited_tiles):
                 self._wake_transfer(transfer)

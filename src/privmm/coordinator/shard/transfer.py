@@ -104,6 +104,7 @@ class Dealing:
     slicing: Slicing
     dealers: dict[Recipient, int]
     """The peer index of each that has got every tile so far."""
+    opened_at: float
     mac_keys: dict[Recipient, bytes] = field(default_factory=dict)
     """Of the recipients that the dealers may serve."""
     macs: list[list[bytes]] = field(default_factory=list)
@@ -114,10 +115,14 @@ class Dealing:
     timeout_count: int = 0
     """The recipients that have reported a failure, and those that did so after a long wait."""
     quorum: int = 0
-    """The writable dealers that a tile waits for. Once it is sealed, the reports that the others wait for."""
+    """The writable dealers that a tile waits for."""
     deadline: float = math.inf
-    """Of the wait for dealers, and then for recipients."""
+    """Of that wait."""
+    backlog_s: float = 0.0
+    """The `direct_s` of this dealing and of the others, when it opened. From the seal on, of the sealed ones."""
     sealed_at: float = math.inf
+    majority_s: float | None = None
+    """From the seal until at most half of the recipients waited."""
     unreported_bytes: int = 0
     """Sent to the dealers, and not yet known to the scheduler."""
 
@@ -127,6 +132,13 @@ class Dealing:
         self.tile_size_bytes = self.dealer_size_bytes / len(self.positions)
         """Of one dealer."""
         self.subshare_size_bytes = self.slicing.subshare_size_bytes
+        self.recipient_size_bytes = self.slicing.slice_count * self.subshare_size_bytes
+
+    @property
+    def direct_s(self) -> float:
+        """The shard's time to send its tiles directly to the recipients that lack them."""
+        size_bytes = len(self.waiting_recipients or self.mac_keys) * self.recipient_size_bytes
+        return size_bytes / self.transfer.command.shard_bytes_per_second
 
     def create_step(self, dealer_points: list[int]) -> DealTile:
         points = list(map(self.transfer.gate.get_point, self.mac_keys))
@@ -144,6 +156,8 @@ class Transfer:
     """Bit n is set if the recipient awaits the segment's tile n."""
     dealing: Dealing | None = None
     """The one that a dealt transfer is filling."""
+    is_abandoned: bool = False
+    """Whether a dealt transfer must move to the direct path before its next tile."""
 
     # Set after LoadSegment.
     geometry: SharingGeometry = field(init=False)

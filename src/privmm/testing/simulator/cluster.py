@@ -249,6 +249,7 @@ class SimulatedCluster:
         self.scheduler.validate_state()
         for shard in self.shards.values():
             shard.piece_receiver.state.collections.validate_state()
+            shard.distributor.state.dealing_state.validate_state()
 
     def run_for(self, duration_s: float) -> None:
         self.clock.run_until(lambda: False, duration_s)

@@ -24,7 +24,7 @@ from privmm.protocol.specs import ShareSpec
 from privmm.worker.peers.roles import PeerNetwork, PeerRole, Timer
 
 _HEDGE_FRACTION, _MIN_HEDGE_S = 0.5, 0.05
-"""Once the honest dealers could all have answered, the others get this fraction of that time, and this."""
+"""Once spare dealers could replace all that are awaited, those get this fraction of the time, and this."""
 _IGNORE_S = 600.0
 """A wrong dealer is not asked for this long."""
 
@@ -170,7 +170,7 @@ class Recipient(PeerRole):
     def _advance_dealing(self, dealing: _Dealing, is_late: bool = False) -> None:
         """After a mismatch, the next attempt waits for all dealers, unless they are late."""
         count, threshold = len(dealing.points), dealing.sealed.slicing.threshold
-        max_liar_count = max(1, (len(dealing.sealed.dealer_indexes) - threshold) // 2)
+        spare_count = max(1, len(dealing.sealed.dealer_indexes) - threshold)
         if dealing.is_rebuilding:
             return
         if (
@@ -187,7 +187,7 @@ class Recipient(PeerRole):
             )
         elif not dealing.awaited_rows:
             self._end_dealing(dealing, messages.DealingFailed(dealing.sealed.dealing_id))
-        elif count and len(dealing.awaited_rows) <= max_liar_count and not dealing.is_hedging:
+        elif count and len(dealing.awaited_rows) <= spare_count and not dealing.is_hedging:
             dealing.is_hedging = True
             elapsed_s = self._network.get_time() - dealing.started_at
             self._set_timer(dealing, _MIN_HEDGE_S + _HEDGE_FRACTION * elapsed_s)
