@@ -68,7 +68,8 @@ def compare_paths(case):
     thresholds = [item.choices["0"].layout.a.code.recovery_threshold for _, item in results]
     is_met = auto_s <= 1.25 * direct_s + 2 * (direct_s < 30)
     return (
-        f"{name:8} {slow_count:2} x {fault:14} R={thresholds} auto {auto_s:6.1f} s, direct {direct_s:6.1f} s, "
+        f"{name:8} {slow_count:2} x {fault:14} R={thresholds} "
+        f"auto {auto_s:6.1f} s, direct {direct_s:6.1f} s, "
         f"{auto_s / direct_s:5.2f}x, {cluster.byte_counts['shares'] / 1e9:.2f} GB{'' if is_met else '  MISS'}"
     )
 

@@ -181,12 +181,14 @@ class Mesh:
         self.state.remove_session(worker)
         self.directory.send_updates()
 
-    def order_share(self, recipients=None, dealers=None, slice_count=6, dealer_memory_bytes=1 << 24):
+    def order_share(
+        self, recipients=None, dealers=None, slice_count=6, dealer_memory_bytes=1 << 24, is_forced=True
+    ):
         """By default, 12 dealers have 4 spares, which locate 2 wrong ones."""
         keys, dealer_keys = (
             [worker.key for worker in group or self.workers] for group in (recipients, dealers)
         )
-        fields = dealer_keys, slice_count, dealer_memory_bytes
+        fields = dealer_keys, slice_count, dealer_memory_bytes, is_forced
         self.state.send_segment(SendSegment(Mock(run_id="run"), self.segment, keys, 1, 1e8, 5e8, *fields))
 
     def run_until(self, is_done, timeout_s=100):

@@ -405,3 +405,73 @@ def test_a_recipient_gets_the_direct_path_once_for_each_dealing():
     results = [mesh.state.dealing_state.receive_report(worker, report) for _ in range(3)]
     assert mesh.run_until_idle() < math.inf and results == [True, False, False]
     assert worker.direct_tiles == list(range(mesh.sharing.tile_count))
+
+
+def silence_recipients(workers):
+    for worker in workers:
+        worker.recipient.receive_from_shard = Mock()
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+@pytest.mark.parametrize(("recipient_count", "silent_count"), [(1, 1), (3, 2), (20, 2), (20, 3), (20, 10)])
+def test_silent_recipients_do_not_keep_the_memory_that_a_later_dealing_needs(
+    recipient_count, silent_count, is_forced
+):
+    """The memory allows one tile at a time. A silent majority of a small group costs a timeout."""
+    mesh = Mesh(20)
+    silence_recipients(mesh.workers[:silent_count])
+    mesh.order_share(
+        mesh.workers[:recipient_count], slice_count=14, dealer_memory_bytes=1, is_forced=is_forced
+    )
+    tile_s = 0.1 if recipient_count == 20 else 2.1 if is_forced else 1.1
+    mesh.run_until(lambda: not mesh.state.transfers, mesh.sharing.tile_count * tile_s)
+    mesh.state.dealing_state.validate_state()
+    mesh.run_until(lambda: not mesh.dealings, 301)
+    mesh.run_until_idle()
+    mesh.check_tiles(mesh.workers[:recipient_count])
+    assert not has_stopped_dealing(mesh)
+
+
+@pytest.mark.parametrize(("recipient_count", "is_stopped"), [(4, False), (5, True), (20, True)])
+def test_only_an_honest_majority_of_late_recipients_stops_dealing(recipient_count, is_stopped):
+    mesh = Mesh(20)
+    silence_recipients(recipients := mesh.workers[:recipient_count])
+    mesh.order_share(recipients, slice_count=14, is_forced=False)
+    assert mesh.run_until_idle() < 2.2 and has_stopped_dealing(mesh) == is_stopped
+    mesh.check_tiles(recipients)
+
+
+def test_a_stall_of_the_shard_does_not_count_against_the_recipients():
+    mesh = Mesh()
+    mesh.order_share(is_forced=False)
+    mesh.run_until_sealed()
+    mesh.clock.now += 2
+    for worker in mesh.workers:
+        worker.peer_latency_s = 0.2
+    mesh.clock._events = [(max(at, mesh.clock.now), *rest) for at, *rest in sorted(mesh.clock._events)]
+    mesh.run_until_idle()
+    assert not has_stopped_dealing(mesh) and not list_direct_workers(mesh)
+
+
+def test_as_many_late_dealers_as_there_are_spares_cost_one_short_wait():
+    mesh = Mesh()
+    for dealer in mesh.workers[:4]:
+        dealer.peer_latency_s = 1000
+    mesh.order_share(mesh.workers[4:])
+    assert mesh.run_until_idle() < 1.15 and not list_direct_workers(mesh)
+
+
+def test_dealers_that_have_delayed_a_dealing_return_after_a_pause():
+    mesh, dealer_counts = Mesh(20), []
+    for worker in mesh.workers[:4]:
+        worker.is_writable = False
+    for pause_s in (0, 0, 20):
+        mesh.clock.run_until(lambda: False, pause_s)
+        started_at = mesh.clock.now
+        mesh.order_share(slice_count=14, is_forced=False)
+        dealer_counts.append(len(mesh.run_until_sealed().dealers))
+        mesh.run_until(lambda: not mesh.dealings)
+        assert mesh.clock.now < started_at + 0.3
+        for worker in mesh.workers:
+            worker.is_writable = True
+    assert dealer_counts == [16, 16, 20] and not list_direct_workers(mesh)

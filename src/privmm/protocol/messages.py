@@ -122,6 +122,8 @@ class Peers(Message, frozen=True):
     api_addresses: list[Address] = msgspec.field(default_factory=list)
     """Of the registered coordinators, which renew the worker's certificate."""
     standby_schedulers: list[Address] = msgspec.field(default_factory=list)
+    address: Address | None = None
+    """The sender's entry in `shards`. A worker may have reached it by another name."""
 
 
 class LinkProbe(Message, frozen=True):

@@ -117,6 +117,8 @@ class Connector:
         self._context = create_transport_context(config.credential_directory)
         self._create_connection, self._register = create_connection, register
         self._seeds = {(endpoint.host, endpoint.get_worker_port(0)) for endpoint in config.coordinators}
+        self._announced_addresses: dict[Address | None, Address | None] = {}
+        """By dialled address: the one that the shard behind it announces for itself."""
         self._tasks: dict[Address, asyncio.Task[None]] = {}
         self._connections: dict[Address | None, CoordinatorConnection] = {}
         self._peers = messages.Peers("", 0, None, [])
@@ -150,6 +152,7 @@ class Connector:
 
     def update_peers(self, source: CoordinatorConnection, peers: messages.Peers) -> None:
         source.peers, self.shards[peers.name] = peers, source
+        self._announced_addresses[source.address] = peers.address
         if any(item.peers and item.peers.epoch > peers.epoch for item in self.shards.values()):
             return
         previous, self._peers = self._peers, peers
@@ -162,7 +165,7 @@ class Connector:
                 self._tasks.pop(peers.scheduler).cancel()
         for address in _get_addresses(peers) - _get_addresses(previous) if previous.shards else ():
             # A coordinator that has restarted resets the old connection, and needs no further backoff.
-            if connection := self._connections.get(address):
+            if connection := self._find_connection(address):
                 connection.send_message(messages.Heartbeat())
             elif address in self._tasks:
                 self._tasks.pop(address).cancel()
@@ -181,6 +184,16 @@ class Connector:
         self.control = connection
         self._register()
 
+    def _find_connection(self, address: Address) -> CoordinatorConnection | None:
+        """Return the connection to the process at `address`, under any of its addresses."""
+        announced = self._announced_addresses.get(address) or address
+        matches = (
+            connection
+            for other, connection in self._connections.items()
+            if (self._announced_addresses.get(other) or other) == announced
+        )
+        return next(matches, None)
+
     def _connect_to_peers(self) -> None:
         for address in self._seeds | _get_addresses(self._peers):
             if address not in self._tasks or self._tasks[address].done():
@@ -195,6 +208,10 @@ class Connector:
 
         delay_s, last_error = _MIN_RETRY_DELAY_S, ""
         while not self._is_closing and address in self._seeds | _get_addresses(self._peers):
+            if (alias := self._find_connection(address)) and alias.address != address:
+                await alias.closed.wait()  # A second connection would make the shard close this one.
+                await asyncio.sleep(_MAX_RETRY_DELAY_S)  # The other address is dialled first.
+                continue
             started_at = time.monotonic()
             try:
                 async with asyncio.timeout(_CONNECT_TIMEOUT_S):

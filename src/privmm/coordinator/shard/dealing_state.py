@@ -3,8 +3,6 @@
 It does no I/O. The DistributorState builds and paces a dealt transfer's tiles, and this class addresses them.
 A dealing fills tile by tile, is sealed once the dealers have all tiles, and closes once no recipient waits.
 No tile is dealt twice in one dealing, so its z is never needed again: a dealer that misses a tile leaves.
-
-A wait is limited by its alternative: the time that the direct path needs for the recipients that still wait.
 """
 
 import itertools
@@ -14,10 +12,10 @@ from collections.abc import Callable, Collection, Mapping
 
 from privmm.coding.geometry import Slicing
 from privmm.coding.masks import draw_keys
+from privmm.coordinator.shard import dealing_timeouts as timeouts
 from privmm.coordinator.shard.peer_directory import PeerDirectory
 from privmm.coordinator.shard.transfer import Dealing, DistributorActions, Recipient, Transfer
 from privmm.planning.memory import count_dealing_tiles
-from privmm.planning.paths import count_dealt_shares
 from privmm.planning.quorums import count_malicious_workers, count_names, has_honest_majority
 from privmm.protocol import dealing_messages as messages
 from privmm.protocol.counters import Counters
@@ -25,17 +23,7 @@ from privmm.scheduling.events import DealingTimedOut, PeerTrafficCounted
 
 _MAX_DEALER_BUFFER_BYTES = 2 << 20
 _CHECK_INTERVAL_S = 0.05
-_DEALER_TIMEOUT_S = 2.0
-"""A tile's longest wait for dealers."""
-_MAJORITY_GRACE_S = 1.0
-"""Most recipients may take this much longer than the direct path would, as for their first handshakes."""
-_FORCED_TIMEOUT_S = 300.0
-"""A forced dealing may be slower than the direct path. An honest recipient reports its own failure."""
-_STALL_TIMEOUT_S = 3.0
 _ALL_SPARES_DURATION_S = 600.0
-_LINK_TIME_FACTOR = 10
-_STRAGGLER_FACTOR, _STRAGGLER_TIMEOUT_S = 3, 2.0
-"""The last recipients get this multiple of the others' time, and this long if no transfer needs the memory."""
 _PAUSE_FACTOR = 10
 """A dealer that has left a dealing deals again after this multiple of that dealing's age."""
 
@@ -80,14 +68,15 @@ class DealingState:
         if self._count_reserved_bytes(dealing := transfer.dealing) >= transfer.command.dealer_memory_bytes:
             self._is_memory_awaited = True
             return False
-        return not dealing or self._has_writable_quorum(dealing) or self._is_filling_late(dealing)
+        now = self._actions.get_time()
+        return not dealing or dealing.has_writable_quorum() or timeouts.is_filling_late(dealing, now)
 
     def select_tile(self, transfer: Transfer) -> bool:
         """Select the next tile and its dealers. Return False if the transfer must wait, or has changed."""
         if not self.is_ready(transfer) or not (dealing := transfer.dealing or self._open_dealing(transfer)):
             return False
         now = self._actions.get_time()
-        is_late = self._is_filling_late(dealing) and not self._has_writable_quorum(dealing)
+        is_late = timeouts.is_filling_late(dealing, now) and not dealing.has_writable_quorum()
         max_bytes = 0 if is_late else _MAX_DEALER_BUFFER_BYTES
         for dealer in [item for item in dealing.dealers if not item.is_writable]:
             if dealer.get_write_buffer_size() >= max_bytes:
@@ -103,7 +92,8 @@ class DealingState:
 
     def finish_tile(self, dealing: Dealing) -> None:
         """All payloads of the earlier tiles have been sent, and those of this one if it is the last."""
-        dealing.deadline = self._actions.get_time() + _get_timeout(dealing.transfer, _DEALER_TIMEOUT_S)
+        timeout_s = timeouts.add_share_time(dealing.transfer, timeouts.TILE_TIMEOUT_S)
+        dealing.tile_deadline = self._actions.get_time() + timeout_s
         if len(dealing.macs) == len(dealing.positions):
             self._seal_dealing(dealing.transfer, dealing)
 
@@ -114,19 +104,6 @@ class DealingState:
         transfer.awaited_tiles.clear()
         if transfer.dealing:
             self.close_dealing(transfer.dealing)
-
-    def _has_writable_quorum(self, dealing: Dealing) -> bool:
-        return sum(dealer.is_writable for dealer in dealing.dealers) >= min(
-            dealing.quorum, len(dealing.dealers)
-        )
-
-    def _is_filling_late(self, dealing: Dealing) -> bool:
-        """While most dealers are backpressured, the cause may be the shard's own link."""
-        now = self._actions.get_time()
-        return now >= dealing.deadline or (
-            now >= dealing.opened_at + dealing.backlog_s + _get_link_time(dealing)
-            and 2 * sum(dealer.is_writable for dealer in dealing.dealers) >= len(dealing.dealers)
-        )
 
     def _count_reserved_bytes(self, dealing: Dealing | None) -> float:
         """Return a dealer's bytes of `dealing` so far and of all older ones, or 0 for the oldest."""
@@ -188,7 +165,8 @@ class DealingState:
     def _seal_dealing(self, transfer: Transfer, dealing: Dealing) -> None:
         transfer.dealing, wall_time = None, self._actions.get_wall_time()
         fields = dealing.id, dealing.slicing, transfer.share, transfer.tiles[dealing.positions.start]
-        dealer_indexes, timeout_s = list(dealing.dealers.values()), _get_timeout(transfer, _STALL_TIMEOUT_S)
+        dealer_indexes = list(dealing.dealers.values())
+        timeout_s = timeouts.add_share_time(transfer, timeouts.STALL_TIMEOUT_S)
         for (session, mac_key), *macs in zip(dealing.mac_keys.items(), *dealing.macs, strict=True):
             if session in transfer.awaited_tiles and transfer.gate.admits_session(session, wall_time):
                 transfer.remove_tiles(session, dealing.mask)
@@ -209,15 +187,18 @@ class DealingState:
         if not dealing or session not in dealing.waiting_recipients:
             return False
         if isinstance(report, messages.DealingFailed):
+            self._remove_recipient(dealing, session)
             self._fall_back(dealing.transfer, [session], dealing.mask)
             dealing.failed_count += 1
+            now = self._actions.get_time()
             if dealing.failed_count > self._count_malicious_workers():
-                self._needs_all_spares_until = self._actions.get_time() + _ALL_SPARES_DURATION_S
-            dealing.timeout_count += self._actions.get_time() > dealing.sealed_at + _STALL_TIMEOUT_S
+                self._needs_all_spares_until = now + _ALL_SPARES_DURATION_S
+            if now > dealing.sealed_at + timeouts.STALL_TIMEOUT_S:
+                dealing.timeout_count += 1
+                self._review_timeouts(dealing)
         else:
             self._report_traffic(dealing, dealing.slicing.threshold * dealing.subshare_size_bytes)
-        self._remove_recipient(dealing, session)
-        self._review_timeouts(dealing, dealing.timeout_count)
+            self._remove_recipient(dealing, session)
         return True
 
     def cancel_recipients(self, dealing: Dealing, sessions: Collection[Recipient]) -> None:
@@ -253,18 +234,6 @@ class DealingState:
         elif dealing.majority_s is None and 2 * len(dealing.waiting_recipients) <= len(dealing.mac_keys):
             dealing.majority_s = self._actions.get_time() - dealing.sealed_at
 
-    def _get_sealed_timeout(self, dealing: Dealing) -> float:
-        """Return the time from the seal until the recipients that still wait get the tiles directly."""
-        command, straggler_s = dealing.transfer.command, _get_timeout(dealing.transfer, _STRAGGLER_TIMEOUT_S)
-        if dealing.majority_s is not None:
-            spare_s = _get_link_time(dealing) if self._is_memory_awaited else straggler_s
-            return _STRAGGLER_FACTOR * dealing.majority_s + dealing.direct_s + spare_s
-        if not command.is_forced:
-            return dealing.backlog_s + _MAJORITY_GRACE_S
-        if self._is_memory_awaited and not self._is_mostly_honest(len(dealing.waiting_recipients)):
-            return dealing.backlog_s + straggler_s
-        return _get_timeout(dealing.transfer, _FORCED_TIMEOUT_S)
-
     def _set_timer(self) -> None:
         self._check_at = self._actions.get_time() + _CHECK_INTERVAL_S
         self._actions.call_later(_CHECK_INTERVAL_S, self._check_dealings)
@@ -272,23 +241,28 @@ class DealingState:
     def _check_dealings(self) -> None:
         """Dealers know no expiry, so the dealing of an expired or deleted sharing must close."""
         now, wall_time = self._actions.get_time(), self._actions.get_wall_time()
+        malicious_count = self._count_malicious_workers()
         for dealing in list(self.dealings.values()):
             dealing.backlog_s += now - self._check_at  # A stalled shard renews no lease, and reads no report.
-            if not dealing.waiting_recipients:
+            if not (sessions := list(dealing.waiting_recipients)):
                 continue
+            is_mostly_honest = has_honest_majority(len(sessions), malicious_count)
+            timeout_s = timeouts.get_sealed_timeout(dealing, self._is_memory_awaited, is_mostly_honest)
             if not dealing.transfer.gate.is_live(wall_time):
-                self.cancel_recipients(dealing, list(dealing.waiting_recipients))
-            elif now >= dealing.sealed_at + self._get_sealed_timeout(dealing):
-                self._review_timeouts(dealing, dealing.timeout_count + len(dealing.waiting_recipients))
+                self.cancel_recipients(dealing, sessions)
+            elif now >= dealing.sealed_at + timeout_s:
+                dealing.timeout_count += len(sessions)
+                self._review_timeouts(dealing)
                 self._time_out_dealing(dealing)
         self._wake_transfers()
         self._check_at = math.inf
         if self.dealings:
             self._set_timer()
 
-    def _review_timeouts(self, dealing: Dealing, timeout_count: int) -> None:
-        """Stop dealing if `dealing` has timed out for most recipients. Larger jobs may only have delayed it."""
-        if 2 * timeout_count <= len(dealing.mac_keys) or not self._is_mostly_honest(timeout_count):
+    def _review_timeouts(self, dealing: Dealing) -> None:
+        """Stop dealing if `dealing` has timed out for most recipients. Larger jobs keep dealing."""
+        is_confirmed = has_honest_majority(dealing.timeout_count, self._count_malicious_workers())
+        if not is_confirmed or 2 * dealing.timeout_count <= len(dealing.mac_keys):
             return
         size_class = dealing.transfer.command.size_class
         self._actions.send_event(DealingTimedOut(size_class))
@@ -316,9 +290,6 @@ class DealingState:
         self._actions.send_event(PeerTrafficCounted(run_id, dealing.unreported_bytes, 0, peer_bytes))
         dealing.unreported_bytes = 0
 
-    def _is_mostly_honest(self, worker_count: int) -> bool:
-        return has_honest_majority(worker_count, self._count_malicious_workers())
-
     def _count_malicious_workers(self) -> int:
         return count_malicious_workers(count_names(self._sessions))
 
@@ -326,20 +297,6 @@ class DealingState:
         entry = self._directory.get_entry(session)
         assert entry, "only listed sessions take part in a dealing"
         return entry.peer_index
-
-
-def _get_timeout(transfer: Transfer, min_timeout_s: float) -> float:
-    """Add a typical link's time for ten such shares: a worker may be slowed, and busy with others."""
-    return (
-        min_timeout_s
-        + _LINK_TIME_FACTOR * transfer.share.packed_bytes / transfer.command.link_bytes_per_second
-    )
-
-
-def _get_link_time(dealing: Dealing) -> float:
-    """Return a typical link's time for ten such dealings, as a dealer and as a recipient."""
-    size_bytes = dealing.dealer_size_bytes + dealing.recipient_size_bytes
-    return _LINK_TIME_FACTOR * size_bytes / dealing.transfer.command.link_bytes_per_second
 
 
 def _choose_tiles(transfer: Transfer, position: int, slice_count: int) -> tuple[range, Slicing]:

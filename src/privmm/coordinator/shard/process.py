@@ -278,10 +278,16 @@ class Shard:
         self._link.set_scheduler(
             view.epoch, None if is_retiring and leader and not leader.is_retiring else address
         )
-        addresses = [(endpoint.host, endpoint.get_worker_port(index)) for endpoint, index in shards.values()]
+        addresses = {name: (item.host, item.get_worker_port(index)) for name, (item, index) in shards.items()}
         api_addresses = [(record.endpoint.host, record.endpoint.port) for record in view.coordinators]
         peers = worker_messages.Peers(
-            self._name, view.epoch, address, addresses, api_addresses, list(schedulers.values())
+            self._name,
+            view.epoch,
+            address,
+            list(addresses.values()),
+            api_addresses,
+            list(schedulers.values()),
+            addresses.get(self._name),
         )
         if peers != self._peers:
             self._peers, frame = peers, encode_frame(peers)

@@ -113,13 +113,12 @@ class Dealing:
     """Those that pull from the dealers, once it is sealed."""
     failed_count: int = 0
     timeout_count: int = 0
-    """The recipients that have reported a failure, and those that did so after a long wait."""
+    """The recipients that have reported a failure, and those that have waited in vain until a timeout."""
     quorum: int = 0
     """The writable dealers that a tile waits for."""
-    deadline: float = math.inf
-    """Of that wait."""
+    tile_deadline: float = math.inf
     backlog_s: float = 0.0
-    """The `direct_s` of this dealing and of the others, when it opened. From the seal on, of the sealed ones."""
+    """The `direct_s` of all dealings when this one opened, and then of all sealed ones at its seal."""
     sealed_at: float = math.inf
     majority_s: float | None = None
     """From the seal until at most half of the recipients waited."""
@@ -139,6 +138,12 @@ class Dealing:
         """The shard's time to send its tiles directly to the recipients that lack them."""
         size_bytes = len(self.waiting_recipients or self.mac_keys) * self.recipient_size_bytes
         return size_bytes / self.transfer.command.shard_bytes_per_second
+
+    def count_writable_dealers(self) -> int:
+        return sum(dealer.is_writable for dealer in self.dealers)
+
+    def has_writable_quorum(self) -> bool:
+        return self.count_writable_dealers() >= min(self.quorum, len(self.dealers))
 
     def create_step(self, dealer_points: list[int]) -> DealTile:
         points = list(map(self.transfer.gate.get_point, self.mac_keys))

@@ -1,0 +1,43 @@
+"""With `auto`, slow or silent workers cost at most what the direct path takes on a healthy fleet."""
+
+import functools
+
+import pytest
+
+from benchmarks.hostile_fleet.slow_dealing import WORKLOADS, simulate_batch
+from privmm.scheduling.events import DealingTimedOut
+from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
+from tests.dealing.test_simulation import PROFILE
+
+
+@functools.cache
+def time_healthy_direct_path(name):
+    return simulate_batch(WORKLOADS[name], "direct", "none", 0)[0]
+
+
+@pytest.mark.parametrize("name", ["cohorts", "small"])
+@pytest.mark.parametrize("slow_count", [4, 5])
+@pytest.mark.parametrize("fault", ["link 1 MB/s", "paused", "silent_peer"])
+def test_a_batch_needs_only_its_fastest_workers(name, fault, slow_count):
+    duration_s, cluster = simulate_batch(WORKLOADS[name], "auto", fault, slow_count)
+    choice = cluster.choices["0"]
+    assert choice.workload.paths.is_dealt and choice.layout.a.code.recovery_threshold == 15
+    assert duration_s <= 1.25 * time_healthy_direct_path(name) + 2
+
+
+@pytest.mark.parametrize("slow_count", [5, 20])
+def test_workers_that_reach_no_peer_delay_a_short_batch_by_under_two_seconds(slow_count):
+    duration_s = simulate_batch(WORKLOADS["short"], "auto", "silent_peer", slow_count)[0]
+    assert duration_s <= time_healthy_direct_path("short") + 2
+
+
+@pytest.mark.parametrize("is_smaller", [False, True])
+def test_a_late_dealing_of_a_smaller_job_pauses_no_larger_one(is_smaller):
+    cluster = SimulatedCluster(Settings(2, 2, data_path="dealt"), [PROFILE] * 20)
+    (run_id,) = cluster.submit_jobs([SimulatedJob("a", "b", (8000, 2000, 400))])
+    cluster.run_for(0.1)
+    cluster.term.send_event(
+        DealingTimedOut(cluster.scheduler.window.jobs[run_id].spec.size_class - is_smaller)
+    )
+    cluster.run_for(0.1)
+    assert cluster.scheduler.peer_roles.is_paused != is_smaller
