@@ -55,8 +55,8 @@ A second author reviewed this design, and reproduced four faults. Each has a tes
 
 ## Limits
 
-- With `batch_id`, a part's first run is not compared with the other parts, nor is the run of an outdated part.
-- Two sites whose inputs, options and name are all equal, byte for byte, can pair their parts.
+- With `batch_id`, a part's first run is compared with the other parts [only by its names and options](bugs/batch_id_joins_other_inputs.md), as is the run of an outdated part.
+- Two sites whose inputs, options and name are all equal, byte for byte, [can pair their parts](bugs/equal_batches_pair_parts.md).
 - A commit that is suspended while its directory is deleted, and whose abort is denied, still lands if its key is again as it was: absent, or with the same bytes.
   The same holds in a store that ignores conditions. The resumed run then fails and asks for a rerun, which detects the file.
 - In an object store other than S3, a rename is a copy and a deletion. Only a mock of one was tested.

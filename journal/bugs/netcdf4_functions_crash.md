@@ -1,10 +1,15 @@
-# netcdf4_functions_crash
+# Functions that opened files with netCDF4 crashed the client
 
-**Found by** the formats fixer, a model. A batch of 12 sources `lambda: xarray.open_dataarray(path)` crashed the client in 3 of 5 runs.
+**Found by** the formats fixer, a model.
 
-**Cause.** A batch calls functions on several threads, and netCDF4 is not thread-safe.
+**Symptom.** A batch had 12 functions that opened a file each. On 0.4.0, 11 of 12 runs ended with SIGSEGV or SIGBUS: 3 of 4 with xarray, and all with `netCDF4.Dataset`.
 
-**Open.** With the readers' lock around each call, 3 of 5 runs still crashed, and 5 of 5 with `netCDF4.Dataset`. The likely cause is that a finalizer closes each
-file on an arbitrary thread. Open objects as sources work, and the docs say to pass those.
+**Cause.** netCDF4 is not thread-safe. Functions ran on several threads, and the garbage collector closes an abandoned `Dataset` on any thread.
 
-**Test.** tests/cli/test_batch_functions.py, an expected failure. It shows the overlap, because the crash is random.
+**Fix.** Functions run one at a time. That alone ended the crashes with xarray (0 of 6), and not those with `Dataset` (4 of 6), as in an earlier attempt. So once netCDF4 is imported, a function and a read of a variable take one lock, pause the collector, and wait for a collection that is under way. A function's result is released under that lock. Then 0 of 24 runs crashed.
+
+**Same mistake.** The report thread read a variable's `shape`, and the hash its `privmm_version`, without the lock.
+
+**Cost.** With netCDF4 imported, the process collects no cycles during a function's call, and the functions of concurrent batches take turns too. So there, a function must not itself run a batch of functions, or score a netCDF4 variable.
+
+**Tests.** `test_functions_that_are_not_thread_safe_never_overlap`, `test_no_finalizer_runs_on_another_thread_while_netcdf4_is_in_use` and `test_functions_may_open_files_with_netcdf4` in `tests/cli/test_batch_functions.py`.

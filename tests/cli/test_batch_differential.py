@@ -69,8 +69,10 @@ CHANGES = {
 
 
 def draw_calls(change_name, is_reversed):
-    generator = np.random.default_rng([SEED, list(CHANGES).index(change_name), is_reversed])
-    models = {f"m{index}": create_model(generator, index % 3) for index in range(generator.choice([2, 8]))}
+    change_index = list(CHANGES).index(change_name)
+    generator = np.random.default_rng([SEED, change_index, is_reversed])
+    model_count = 2 if (change_index + is_reversed) % 2 else packs.MIN_MODEL_COUNT
+    models = {f"m{index}": create_model(generator, index % 3) for index in range(model_count)}
     call = Call({"north": create_cohort(generator)}, models, {"as_float": True, "format": "parquet"})
     call.is_unordered = change_name == "none" or generator.random() < 0.3
     return [call, CHANGES[change_name](call, generator)][:: -1 if is_reversed else 1]

@@ -179,3 +179,32 @@ def test_upload_that_rounds_runs_its_query_once(client):
 
     client.upload(relation := DecimalRelation(), fractional_bits=8)
     assert relation.query_count == 1
+
+
+def test_error_within_a_pass_fails_the_later_reads_too(client):
+    class FlakyArray:
+        shape, dtype, privmm_version, errors = (
+            (1, 1),
+            np.dtype(float),
+            "1",
+            iter([ConnectionError("planted")]),
+        )
+
+        def __getitem__(self, rows):
+            if error := next(self.errors, None):
+                raise error
+            return np.array([[0.5]])[rows]
+
+    summary = client.run_batch({"a": np.array([[3]])}, {"m": FlakyArray()}, "scores", as_float=True)
+    assert "planted" in summary.failures["a__m.npy"] and summary.is_retryable
+
+
+def test_function_may_run_a_batch_of_its_own(client):
+    def score_first_stage():
+        client.run_batch(
+            {"a": [[1]], "b": pa.table({"x": [2]}).to_reader()}, {"m": [[3]], "n": [[4]]}, "first"
+        )
+        return np.load("first/a__m.npy")
+
+    assert client.run_batch({"a": score_first_stage}, {"m": [[5]]}, "scores").failures == {}
+    assert np.load("scores/a__m.npy").item() == 15

@@ -668,3 +668,17 @@ def test_batch_id_joins_no_first_runs_of_other_inputs(run_part, name, difference
     cohorts = {"name": {"b": cohort}, "value": {"a": -cohort}}.get(difference, {"a": cohort})
     options = {"fractional_bits": 4} if difference == "option" else {}
     assert run_part("1/2", "second", cohorts, batch_id=batch_id, **options).state == "incomplete"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/equal_batches_pair_parts.md")
+def test_complete_directory_succeeds_beside_a_running_batch_of_equal_inputs(run_part):
+    statuses = []
+
+    def run_sibling(progress):
+        if not statuses:
+            statuses.append(run_part("1/2", "first"))
+
+    save_cohort(1)
+    run_part("0/2", "first")
+    run_part("1/2", "second", progress=run_sibling)
+    assert statuses[0].state == "succeeded"

@@ -10,7 +10,7 @@ import xxhash
 from privmm.client.formats import FileStatus, Location
 from privmm.client.formats.extras import import_extra
 from privmm.client.formats.locations import LocalLocation
-from privmm.client.formats.source import ReadError, translate_read_errors
+from privmm.client.formats.source import ReadError, regroup_rows, translate_read_errors
 from privmm.client.formats.suffixes import HDF5_SUFFIXES, get_suffix
 from privmm.client.scoring.factors import Factor, iterate_blocks
 from privmm.errors import InvalidInputError
@@ -18,6 +18,8 @@ from privmm.protocol.api import MatrixSizeError
 
 _READ_SIZE_BYTES = 1 << 20
 _MAX_EXACT_INTEGER = 2.0**53
+_TILE_ROW_COUNT = 512
+"""Tiles halve the time of a transposition."""
 
 
 class ColumnDigests(NamedTuple):
@@ -88,7 +90,7 @@ def hash_columns(factor: Factor) -> ColumnDigests | None:
             if not indexes or len(set(names)) < len(names):
                 return None
             digests = [xxhash.xxh3_128() for _ in indexes]
-            for block in iterate_blocks(source):
+            for block in regroup_rows(iterate_blocks(source), _TILE_ROW_COUNT):
                 columns = np.ascontiguousarray(block.T[indexes])
                 if np.abs(columns).max() >= _MAX_EXACT_INTEGER:
                     return None

@@ -177,7 +177,8 @@ class Input(Factor):
         """
         if isinstance(self.source, Matrix):
             return self.source.id
-        with exclude_netcdf4():  # It looks up an unknown attribute in the file.
+        is_netcdf4 = type(self.source).__module__.startswith("netCDF4")  # It looks up attributes in its file.
+        with exclude_netcdf4() if is_netcdf4 else contextlib.nullcontext():
             version = getattr(self.source, "privmm_version", None)
         if isinstance(version, str):
             return "declared", self.name, version

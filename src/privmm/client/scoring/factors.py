@@ -18,7 +18,7 @@ from privmm.chunks.scales import Scales
 from privmm.client.connection import Connection
 from privmm.client.formats import Location, MatrixSource, open_source, parse_location
 from privmm.client.formats.netcdf_variables import exclude_netcdf4
-from privmm.client.formats.source import READ_SIZE_BYTES
+from privmm.client.formats.source import READ_SIZE_BYTES, translate_read_errors
 from privmm.client.formats.spools import MemoryBudget
 from privmm.client.formats.streams import SpooledStream, is_stream
 from privmm.client.formats.suffixes import TEXT_SUFFIXES, get_suffix
@@ -91,7 +91,7 @@ class Factor:
 
     @contextlib.contextmanager
     def _lock_source(self) -> Iterator[None]:
-        with self.source_lock, exclude_netcdf4():
+        with self.source_lock, exclude_netcdf4() if callable(self.source) else contextlib.nullcontext():
             yield
 
     @contextlib.contextmanager
@@ -213,7 +213,7 @@ class Factor:
     def _check_pass(self, source: MatrixSource, blocks: Iterator[NDArray[Any]]) -> Iterator[NDArray[Any]]:
         """The values of integer features are used from one pass only, so they are not hashed."""
         digest, row_count = xxhash.xxh3_128(), 0
-        with self._attribute_errors():
+        with self._attribute_errors(), translate_read_errors(source.description):
             for block in blocks:
                 if self.is_cancelled:
                     raise PrivmmError(f"the read of the {self.side} was cancelled")
