@@ -20,6 +20,7 @@ from privmm.coordinator.shard.collector_timing import Reply
 from privmm.coordinator.shard.privacy_gate import PrivacyGate
 from privmm.field.primes import get_packed_size
 from privmm.planning.memory import get_collection_bytes
+from privmm.planning.quorums import get_worker_name
 from privmm.protocol import collecting_messages as messages
 from privmm.protocol.commands import Message, OpenCell
 from privmm.protocol.messages import Offer
@@ -234,7 +235,8 @@ class CollectedCell:
 
     def _replace_collectors(self, collectors: list[CollectorRecord]) -> None:
         keys = list(dict.fromkeys(collector.session.key for collector in collectors))
-        self._actions.send_event(events.CollectionFailed(self.command.cell_id, keys))
+        if late_keys := [key for key in keys if not self._actions.is_excluded(get_worker_name(key))]:
+            self._actions.send_event(events.CollectionFailed(self.command.cell_id, late_keys))
         self._record_outcomes(keys)
         for key in keys:
             self._table.forget_pushes(key)
