@@ -11,15 +11,33 @@ from tests.cluster.support import (
     TIMEOUT_S,
     check_result,
     draw_inputs,
+    list_children,
+    list_events,
     list_worker_names,
+    patch_nodes,
     run_job,
     set_profiles,
+    start_cluster,
     start_slow_job,
     submit_inputs,
 )
 from tests.waiting import wait_until
 
 SHAPE = (600, 100, 400)
+FAULTY_KERNEL = """
+import sys
+
+if "privmm.coordinator.shard" in sys.orig_argv:
+    from privmm.coding import decoding
+
+    class FaultyCombiner(decoding.RowCombiner):
+        def combine_rows(self, sources, count, out, addend=None):
+            is_valid = super().combine_rows(sources, count, out, addend)
+            out[0, 0] ^= 1
+            return is_valid
+
+    decoding.RowCombiner = FaultyCombiner
+"""
 
 
 @pytest.fixture
@@ -86,3 +104,32 @@ def test_nothing_is_collected_with_an_entropy_device(tmp_path):
         set_profiles(cluster.workers, tmp_path)
         run_job(client, 4, (60, 100, 40))
     assert not list_records(tmp_path, OpenCollection | Forward)
+
+
+def test_a_fault_in_the_shards_kernel_excludes_no_worker(tmp_path, monkeypatch):
+    patch_nodes(monkeypatch, tmp_path, FAULTY_KERNEL)
+    with start_cluster(6, 1) as cluster, cluster.connect() as client:
+        client.set_policy(data_path="collected")
+        assert run_job(client, 5, SHAPE).rejected_piece_count == 0
+        assert list_events(cluster.coordinators[0], "collection_check_faulty")
+        assert not list_worker_names(client, "excluded")
+
+
+def test_a_lost_role_is_listed_and_survives_a_failover():
+    with start_cluster(4, 1) as cluster, cluster.connect() as client:
+        client.set_policy(data_path="collected")
+        [coordinator], worker = cluster.coordinators, cluster.workers[0]
+        set_profiles([worker], behavior="silent_peer")
+
+        def is_stopped():
+            return any(
+                item.name == worker.name and item.peer_roles == "stopped" for item in client.list_workers()
+            )
+
+        wait_until(lambda: run_job(client, 6, SHAPE) and is_stopped())
+        term_count = len(list_events(coordinator, "leadership_started"))
+        list_children(coordinator, "scheduler")[0].kill()
+        wait_until(lambda: len(list_events(coordinator, "leadership_started")) > term_count)
+        wait_until(lambda: len(list_events(coordinator, "worker_connected")) >= 2 * len(cluster.workers))
+        cluster.wait_until_ready()
+        wait_until(is_stopped, 30)

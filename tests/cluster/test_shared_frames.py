@@ -41,6 +41,13 @@ def test_overwritten_slot_is_detected():
     assert np.array_equal(read_shared_frame(locations[1], frames[1].size, "chunk-1"), frames[1])
 
 
+def test_overwritten_slot_is_detected_even_if_its_checksum_matches():
+    frame = build_frame(1)
+    locations = [request_location(frame) for _ in range(SLOT_COUNT + 1)]
+    with pytest.raises(CorruptChunkError, match="reused"):
+        read_shared_frame(locations[0], frame.size, "chunk-1")
+
+
 def test_descriptor_of_another_process_with_the_same_id_is_not_opened(tmp_path):
     frame = build_frame(1)
     (tmp_path / "frame").write_bytes(frame)

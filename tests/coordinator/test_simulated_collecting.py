@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.alternatives.spare_part_audits import offer_only_spare_pieces
 from benchmarks.hostile_fleet.scenarios import force_splits
 from privmm.coordinator.shard import collection, collection_table
 from privmm.coordinator.shard.collection import Phase
@@ -272,3 +273,12 @@ def test_the_checker_finds_a_reused_pad_key(monkeypatch):
     monkeypatch.setattr(collection, "draw_keys", lambda count: bytes(32))
     with pytest.raises(PrivacyViolationError, match="already in use"):
         finish_job(start_job())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no test covers a spare part")
+def test_liars_whose_wrong_parts_are_all_spare_are_excluded():
+    cluster = start_job("single_entry")
+    for key in (keys := find_keys(cluster, "single_entry")):
+        offer_only_spare_pieces(cluster, cluster.workers[key])
+    cluster.clock.run_until(lambda: cluster.finish_times, 120)
+    assert cluster.excluded_keys == keys

@@ -146,3 +146,14 @@ def test_express_job_behind_others_that_finish_is_not_reported_as_stalled():
     assert not harness.stalls
     harness.advance(10.0)
     assert harness.stalls
+
+
+def test_a_cell_whose_holders_are_busy_with_earlier_cells_reports_no_small_fleet():
+    harness = Harness(R, held=list_sharing_ids("j", 20))
+    harness.add_job("j", 20, reused="ab", limit="trusted")
+    for index in range(20):
+        harness.deliver_pieces(["w0"], index)
+    for cell in [cell for cell in harness.scheduler.window.incomplete if cell.assignments]:
+        harness.send_event(events.PiecesChecked(cell.task.cell_id, [], [], is_backlogged=True))
+    harness.advance(60.0)
+    assert not harness.stalls

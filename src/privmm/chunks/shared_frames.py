@@ -3,12 +3,11 @@
 The sender copies a frame to the next slot of a ring, and its response names that slot. The receiver opens
 the ring through /proc, which the kernel permits only to the sender's own user and to root.
 
-No slot is locked, so a later frame may overwrite one. The receiver therefore verifies its own copy, whose
-checksum covers the chunk's ID. See journal/local-products.md.
+No slot is locked, so a later frame may overwrite one. The sender counts each frame before it writes it, and
+the receiver reads that count after its copy. See journal/local-products.md.
 """
 
 import functools
-import itertools
 import mmap
 import os
 import secrets
@@ -17,7 +16,7 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from privmm.chunks.format import MAX_FRAME_BYTES, Frame, allocate_frame, verify_frame
+from privmm.chunks.format import MAX_FRAME_BYTES, CorruptChunkError, Frame, allocate_frame, verify_frame
 from privmm.protocol.connection import is_local_connection
 
 SHARED_FRAME_HEADER = "Privmm-Shared-Frame"
@@ -26,6 +25,7 @@ SLOT_COUNT = 8
 MIN_SHARED_FRAME_BYTES = 1 << 20
 """A receiver requests only a few frames of this size at once, so their slots are rarely overwritten."""
 _SLOT_BYTES = -(-MAX_FRAME_BYTES // mmap.PAGESIZE) * mmap.PAGESIZE
+_COUNT_OFFSET, _COUNT_BYTES = SLOT_COUNT * _SLOT_BYTES, 8
 
 
 class _Location(msgspec.Struct, array_like=True):
@@ -33,20 +33,24 @@ class _Location(msgspec.Struct, array_like=True):
     descriptor: int
     ring_name: str
     offset: int
+    frame_count: int = 0
+    """Of the ring, with this frame."""
 
 
 class _FrameRing:
     def __init__(self) -> None:
         self._name = f"privmm-frames-{secrets.token_hex(16)}"
         self._descriptor = os.memfd_create(self._name)
-        os.ftruncate(self._descriptor, SLOT_COUNT * _SLOT_BYTES)
+        os.ftruncate(self._descriptor, _COUNT_OFFSET + _COUNT_BYTES)
         self._memory = np.frombuffer(mmap.mmap(self._descriptor, 0), np.uint8)
-        self._offsets = itertools.cycle(range(0, self._memory.size, _SLOT_BYTES))
+        self._frame_count = 0
 
     def write_frame(self, frame: Frame) -> _Location:
-        offset = next(self._offsets)
+        offset = self._frame_count % SLOT_COUNT * _SLOT_BYTES
+        self._frame_count += 1
+        os.pwrite(self._descriptor, self._frame_count.to_bytes(_COUNT_BYTES), _COUNT_OFFSET)
         self._memory[offset : offset + frame.size] = frame
-        return _Location(os.getpid(), self._descriptor, self._name, offset)
+        return _Location(os.getpid(), self._descriptor, self._name, offset, self._frame_count)
 
 
 @functools.cache
@@ -76,5 +80,8 @@ def read_shared_frame(encoded_location: str, size_bytes: int, chunk_id: str) -> 
     frame = allocate_frame(size_bytes)
     with open(path, "rb", buffering=0) as file:
         os.preadv(file.fileno(), [frame.data], location.offset)
+        frame_count = int.from_bytes(os.pread(file.fileno(), _COUNT_BYTES, _COUNT_OFFSET))
+    if frame_count >= location.frame_count + SLOT_COUNT:
+        raise CorruptChunkError(f"the slot of chunk {chunk_id} has been reused")
     verify_frame(frame, chunk_id)
     return frame
