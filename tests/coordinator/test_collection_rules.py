@@ -217,10 +217,10 @@ def test_a_lost_role_is_lost_in_every_open_cell_and_as_a_spare():
     assert cell.open_cell(3).collectors[0].session.key == "1"
 
 
-def test_further_connections_of_one_worker_make_no_collector_unreachable():
+def test_further_connections_of_a_tenth_make_no_collector_unreachable():
     cell = Cell()
-    for index in range(4):
-        session = Session(int(cell.authors[0].key))
+    for index in range(8):
+        session = Session(int(cell.authors[index % 2].key))
         session.key, session.send_message = f"{session.key}/{index}", Mock()
         cell.sessions[session.key] = session
         (other := cell.open_cell(2 + index)).receive_offer(session, Offer(2 + index, 1e8))

@@ -75,7 +75,7 @@ def test_at_most_a_tenth_of_the_fleet_is_exempt_from_the_window():
 
 def test_further_connections_of_a_worker_exempt_no_more_from_the_window():
     window, sessions = create_window(40)
-    window.set_rates(2e7, 1e9, [*sessions, *(Session(1 + index % 4) for index in range(12))])
+    window.set_rates(2e7, 1e9, [*sessions, *(Session(1 + index % 40) for index in range(120))])
     for index in range(10):
         send_until_blocked(window, sessions[4 * index : 4 * index + 4], sessions, 0.2 * index)
     assert send_until_blocked(window, sessions[::-1], sessions, 2) == 4 + 4
