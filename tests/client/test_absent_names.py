@@ -247,3 +247,18 @@ def test_misspelt_name_equals_an_absent_feature_beside_an_unlisted_one(client):
 def test_misspelt_name_keeps_its_term_or_is_refused(client):
     with contextlib.suppress(InvalidInputError):
         assert client.multiply(COHORT.assign(alt=5), pd.Series({"age": 1, "ast": 100}), **BOTH)[0] == 550
+
+
+def test_long_weights_lose_no_row_to_a_second_spelling(client):
+    cells = pd.DataFrame({"feature": ["age", "AGE"], "model": ["m", "n"], "value": [1, 2]})
+    with pytest.raises(InvalidInputError, match="'age' where the weights have 'AGE'"):
+        client.multiply(COHORT, cells, weights_options={"long": "feature,model,value"}, **BOTH)
+
+
+def test_output_depends_on_the_value_of_a_key_above_its_cohort(client, tmp_path):
+    options = {"features_options": {"partition_columns": "smoker"}, "missing_features": "zero"}
+    for value in (0, 1):
+        (directory := tmp_path / f"smoker={value}/north").mkdir(parents=True)
+        (directory / "part-0.csv").write_text("id,age\np1,50\n")
+        client.run_batch(directory.parent, {"m": MODEL}, tmp_path / "out", **options)
+        assert np.load(tmp_path / "out/north__m.npy").item() == 50 + 1000 * value

@@ -6,6 +6,7 @@ import pandas as pd
 import pytest
 
 from privmm import InvalidInputError
+from privmm.chunks import labels
 from privmm.client import upload
 
 FEATURES = pd.DataFrame({"age": [54], "visits": [2]})
@@ -139,3 +140,17 @@ def test_second_header_of_a_later_part_is_refused(client, tmp_path, options):
     assert (
         sorted(failures) == [f"a__{name}.npy" for name in models] and "second header" in failures["a__m0.npy"]
     )
+
+
+def test_coordinator_creates_no_label_for_each_default_index_row(client, monkeypatch):
+    weights, values = client.upload(pd.Series(np.ones(1000, np.int8))), np.ones((1, 1000), np.int8)
+    cohorts, counts = [client.upload(values), client.upload(pd.DataFrame(values))], []
+    shifted = client.upload(pd.DataFrame(np.ones((1, 1001), np.int8)), ignore_columns=[0])
+    create_labels = labels._create_default_labels
+    monkeypatch.setattr(
+        labels, "_create_default_labels", lambda count: create_labels(counts.append(count) or count)
+    )
+    assert [job.result().item() for job in client.submit_grid(cohorts, [weights])] == [1000, 1000]
+    with pytest.raises(InvalidInputError, match="id_column"):
+        client.submit(shifted, weights, match_by_position=True)
+    assert max(counts) == 1

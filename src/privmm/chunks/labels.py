@@ -86,6 +86,7 @@ class Refusals(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             self.reordered_labels,
             is_vector=shape[1] == 1,
             is_default=has_default_index,
+            is_long_table=self.is_long_table,
         )
 
 

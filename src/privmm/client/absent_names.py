@@ -33,11 +33,12 @@ def check_unread_names(features: Axis, row_ids: Sequence[str], allows_absent_fea
 
 
 def check_absent_names(
-    features: Axis, row_ids: Sequence[str], intercept: str | None, allows_absent_features: bool
+    features: Axis, weights: Axis, intercept: str | None, allows_absent_features: bool
 ) -> None:
     """Refuse a name that only one side has, and whose term would be 0, unless it is truly absent."""
+    names, row_ids = features.labels or (), weights.labels or ()
     check_unread_names(features, row_ids, allows_absent_features)
-    names, id_set = features.labels or (), set(row_ids)
+    id_set = set(row_ids)
     unlisted_names, absent_ids = [name for name in names if name not in id_set], id_set.difference(names)
     if intercept is not None and (pairs := _find_near_names([intercept], absent_ids)):
         raise InvalidInputError(
@@ -50,8 +51,10 @@ def check_absent_names(
             "the rows, or list that text in ignore_columns to leave them out.",
             kind=FailureKind.DIFFERENT_NAMES,
         )
-    # In a long table, some rows may have the weights' spelling of a code, and others another.
+    # In a long table, some rows may have the other input's spelling of a name, and others another.
     pairs = _find_near_names(unlisted_names, id_set if features.is_long_table else absent_ids)
+    if weights.is_long_table and not pairs:
+        pairs = _find_near_names(names, absent_ids)
     pairs += _find_unpadded_names(unlisted_names, absent_ids, names)
     pairs += [pair[::-1] for pair in _find_unpadded_names(absent_ids, unlisted_names, row_ids)]
     if pairs:

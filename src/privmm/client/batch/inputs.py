@@ -21,9 +21,10 @@ from privmm.client.batch.digests import (
     is_content_in_files,
 )
 from privmm.client.formats import INPUT_SUFFIXES, FileStatus, Location, get_stem, parse_location
-from privmm.client.formats.directories import check_directory
+from privmm.client.formats.directories import check_directory, find_outer_keys
 from privmm.client.formats.locations import LocalLocation
 from privmm.client.formats.netcdf_variables import exclude_netcdf4
+from privmm.client.formats.options import convert_to_list
 from privmm.client.formats.part_names import check_whole_tables
 from privmm.client.formats.provenance import read_declaration
 from privmm.client.formats.source import ReadError, translate_read_errors
@@ -244,6 +245,12 @@ class FileInput(Input):
         if self.file_size_bytes > _MAX_UNCHECKED_BYTES and get_suffix(self._location) != ".npz":
             check_size(self)
         return get_suffix(self._location), hash_files(self._files), self._describe_declaration()
+
+    def _describe_options(self) -> list[tuple[str, object]]:
+        """partition_columns may list a key above the input, whose value is then a feature."""
+        keys = convert_to_list(self.options.get("partition_columns"))
+        outer_keys = find_outer_keys(self._location) if keys else {}
+        return super()._describe_options() + [item for item in outer_keys.items() if item[0] in keys]
 
     def _describe_declaration(self) -> object:
         """The reader of a text file takes its scale and its header from the metadata file beside it."""

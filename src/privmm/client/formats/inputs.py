@@ -66,6 +66,7 @@ def open_source(
     for name in _FLAG_OPTIONS:
         check_flag(name, options.get(name))
     fill_value = read_fill_value(options.get("fill_missing"), options.get("encoding"))
+    options["ignore_columns"] = convert_to_list(options.get("ignore_columns"))
     if fractional_bits:
         options["expects_decimals"] = True
     status: FileStatus | None = None
@@ -128,8 +129,7 @@ def _find_path_keys(source: object, status: FileStatus | None) -> list[str]:
 
 def _remove_ignored_names(reader: MatrixReader, options: ReadSettings) -> None:
     """A name in ignore_columns is absent by the user's choice, whatever its role in the source."""
-    keys = convert_to_list(options.get("ignore_columns"))
-    ignored_names = {normalize_name(key) for key in keys if isinstance(key, str)}
+    ignored_names = {normalize_name(key) for key in options["ignore_columns"] or () if isinstance(key, str)}
     roles = {normalize_name(name): role for name, role in reader.unread_names.items()}
     reader.unread_names = {name: role for name, role in roles.items() if name not in ignored_names}
 

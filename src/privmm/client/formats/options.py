@@ -106,4 +106,6 @@ def mark_outer_names(options: ReadSettings, names: Collection[str]) -> ReadSetti
 
 def convert_to_list(value: Any) -> list[Any]:
     """Return the columns of an option that takes one column or several."""
-    return [value] if isinstance(value, str | int) else list(value or ())
+    if value is None:
+        return []
+    return list(value) if isinstance(value, Iterable) and not isinstance(value, str) else [value]

@@ -35,7 +35,7 @@ def check_labels(columns: Axis, rows: Axis, scoring: ScoringOptions) -> bool:
     """
     is_by_name, names, row_ids = is_matched_by_name(columns, rows), columns.labels or (), rows.labels or ()
     if is_by_name and (scoring.missing_features or scoring.missing_weights):
-        check_absent_names(columns, row_ids, scoring.intercept, bool(scoring.missing_features))
+        check_absent_names(columns, rows, scoring.intercept, bool(scoring.missing_features))
     elif is_by_name or (names and not scoring.match_by_position):
         check_unread_names(columns, row_ids)
     if not scoring.missing_features:

@@ -12,6 +12,8 @@ from privmm.chunks.transfer import ChunkTransfer
 from privmm.errors import FailureKind, InvalidInputError
 from privmm.metadata.records import MatrixRecord
 
+_AxisDecoder = Callable[[bytes, tuple[int, int]], Axis]
+
 
 def _is_aligned(features: Axis, weights: Axis, match_by_position: bool) -> bool:
     is_by_name, names, row_ids = is_matched_by_name(features, weights), features.labels, weights.labels
@@ -26,24 +28,27 @@ async def check_labels(
     """Each pair comes with its job's `match_by_position`."""
     # A request can have thousands of matrices. Each distinct axis is held once, and compared once.
     distinct_axes: dict[Axis, Axis] = {}
-    axes: dict[tuple[str, object], Axis] = {}
+    axes: dict[tuple[str, object, tuple[int, int]], Axis] = {}
     accepted: set[tuple[int, int, bool]] = set()
 
-    async def read_axis(matrix: MatrixRecord, decode: Callable[[bytes, tuple[int, int]], Axis]) -> Axis:
-        if (matrix.id, decode) not in axes:
+    async def read_axis(matrix: MatrixRecord, decode: _AxisDecoder, shape: tuple[int, int]) -> Axis:
+        if (key := (matrix.id, decode, shape)) not in axes:
             axis = Axis()
             if matrix.label_chunks:
                 data = await transfer.read_bytes(matrix.label_chunks)
-                axis = await asyncio.to_thread(decode, data, matrix.shape)
-            axes[matrix.id, decode] = distinct_axes.setdefault(axis, axis)
-        return axes[matrix.id, decode]
+                axis = await asyncio.to_thread(decode, data, shape)
+            axes[key] = distinct_axes.setdefault(axis, axis)
+        return axes[key]
 
     for a, b, match_by_position in pairs:
-        weights = await read_axis(b, decode_weight_axis)
+        # pandas' default labels are not stored, and may number billions. Unless they meet stored labels,
+        # the first one gives the verdict of all.
+        label_count = b.shape[0] if a.column_labels or b.row_labels else min(b.shape[0], 1)
+        weights = await read_axis(b, decode_weight_axis, (label_count, b.shape[1]))
         digest = a.column_labels
         if digest and digest == b.row_labels and not (digest.has_duplicates or weights.undeclared):
             continue  # A complete match. The features' chunks, with all their row IDs, are not read.
-        features = await read_axis(a, decode_feature_axis)
+        features = await read_axis(a, decode_feature_axis, (a.shape[0], label_count))
         if (key := (id(features), id(weights), match_by_position)) in accepted:
             continue
         if not await asyncio.to_thread(_is_aligned, features, weights, match_by_position):
