@@ -462,3 +462,22 @@ async def test_grid_job_is_observed_after_its_inputs_are_deleted(leader):
     leader.dispatcher.observe_change(JobRecord, job.id, job)
     leader.dispatcher.observe_change(JobRecord, job.id, None)
     assert job.run_id not in leader.dispatcher._table.jobs
+
+
+async def test_tiny_jobs_do_not_keep_a_larger_one_from_the_entropy_device(leader):
+    is_permitted, owner_ids, chunks = asyncio.Event(), {}, leader.chunks.write_matrix.return_value
+
+    async def write_when_permitted(owner_id, *arguments, **options):
+        owner_ids[owner_id] = None
+        await is_permitted.wait()
+        return chunks
+
+    leader.chunks.write_matrix = write_when_permitted
+    await set_policy(leader, entropy_device="/dev/urandom")
+    jobs = []
+    for shape in [TINY_SHAPE, (600, 300, 100), *[TINY_SHAPE] * 5]:
+        jobs += await leader.submit_jobs(await leader.create_inputs(shape))
+        await wait_for_cause(leader, jobs[-1], "entropy_device")
+    is_permitted.set()
+    await leader.wait_until(lambda: all(leader.list_specs(job.run_id) for job in jobs))
+    assert jobs[1].mask_owner_id in list(owner_ids)[:3]

@@ -19,6 +19,8 @@ from privmm.metadata.access_records import POLICY_KEY, get_policy
 from privmm.metadata.records import Plan, SharingSetRecord
 
 _HOLD_KEY = "/masks"  # No consumer's ID has a slash.
+_TURN_TIMEOUT_S = 0.25
+"""The oldest job may have ended, or may use the sharings of the last write."""
 _logger = logging.getLogger(__name__)
 
 PlanWithSets = tuple[Plan, list[SharingSetRecord]]
@@ -43,7 +45,10 @@ class _Write:
 
 
 class MaskWriter:
-    """Other jobs that need masks are planned after the write, so that they can use its sharings."""
+    """Other jobs that need masks are planned after the write, so that they can use its sharings.
+
+    Writes alternate between the first job in the queue's order and the one that has waited longest.
+    """
 
     def __init__(
         self,
@@ -55,12 +60,18 @@ class MaskWriter:
         self._context, self._table, self._space = context, table, space
         self._delete_sets = delete_sets
         self._write: _Write | None = None
+        self._waiting_jobs: dict[ActiveJob, bool] = {}
+        """Oldest first, with whether each has asked since the last write ended."""
+        self._next_job: ActiveJob | None = None
+        self._is_oldest_next = False
 
     async def request_masks(
         self, job: ActiveJob, device: Path, plan: Plan, sets: Sequence[SharingSetRecord]
     ) -> None:
         """Hold the job until `take_result` has its plan, or until it may ask again."""
-        if self._write is None:
+        if self._write is None and self._next_job in (None, job):
+            self._end_turn(job)
+            self._waiting_jobs.pop(job, None)
             size_bytes = sum(count_mask_bytes(item.partition) for item in sets)
             product_bytes = 0 if job.record.consumer_id else count_unstored_bytes(job)
             revision = self._context.catalog.get_revision(*POLICY_KEY)
@@ -81,7 +92,8 @@ class MaskWriter:
         job.delay = Delay(
             DelayCause.STORING_MASKS, f"masks are being read from entropy_device {device} and stored"
         )
-        if job is not self._write.job:
+        if not (self._write and job is self._write.job):
+            self._waiting_jobs[job] = True
             self._table.hold_job(job, _HOLD_KEY)
 
     def delete_unused_masks(self, job: ActiveJob, plan: Plan, size_bytes: int) -> None:
@@ -139,7 +151,17 @@ class MaskWriter:
 
     def _end_write(self) -> None:
         self._write, self._space.mask_bytes = None, 0
+        self._waiting_jobs = {job: False for job, has_asked in self._waiting_jobs.items() if has_asked}
+        self._is_oldest_next = not self._is_oldest_next
+        self._next_job = next(iter(self._waiting_jobs), None) if self._is_oldest_next else None
+        if self._next_job:
+            asyncio.get_running_loop().call_later(_TURN_TIMEOUT_S, self._end_turn, self._next_job)
         self._table.resume_jobs(_HOLD_KEY)
+
+    def _end_turn(self, job: ActiveJob) -> None:
+        if job is self._next_job:
+            self._next_job = None
+            self._table.resume_jobs(_HOLD_KEY)
 
     def _wake_starter(self, task: asyncio.Task[PlanWithSets]) -> None:
         if not task.cancelled():
