@@ -6,6 +6,7 @@ import shutil
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from privmm.deploy.etcd import directory as etcd_directory
 from privmm.deploy.etcd import member
@@ -73,6 +74,25 @@ async def test_transaction_that_a_damaged_majority_refused_can_be_brought_back(c
     await assert_stored(await cluster.open_store(), {"data/kept": reply.header.revision})
 
 
+async def test_directory_with_a_record_that_the_majority_hides_is_kept(cluster, monkeypatch):
+    """K1."""
+
+    async def hide_record(*arguments):
+        reply = await read_range(*arguments)
+        return replace(reply, kvs=[item for item in reply.kvs if item.key != b"data/hidden"])
+
+    peer, _, node = await cluster.sort_by_leadership()
+    await write_key(await cluster.open_store(), "data/hidden")
+    await wait_until_async(lambda: list_directories(node, "data-*/voter"))
+    [path] = list_directories(node, "data-*/member/snap/db")
+    await wait_until_async(lambda: b"data/hidden" in path.read_bytes())
+    await node.kill()
+    read_range = cluster.gateway.read_range
+    monkeypatch.setattr(cluster.gateway, "read_range", hide_record)
+    await join_quorum(cluster, node, peer)
+    assert len(list_directories(node, "foreign-*")) == 1
+
+
 async def test_restarts_keep_only_the_last_directory_that_predates_the_history(cluster):
     peer, _, node = await cluster.sort_by_leadership()
     store = await cluster.open_store()
@@ -107,9 +127,17 @@ async def test_majority_does_not_join_a_member_that_has_recovered_alone(cluster)
     await wait_until_async(lambda: all("does not join it" in node.log_path.read_text() for node in live))
     assert (await cluster.get_voter_ids(old)).keys() == {old.name}
 
+    await old.kill()  # Its recovered log also wins a cold start.
+    (old.config.data_directory / "etcd/members.json").unlink(missing_ok=True)
+    old.config = full_config
+    await kill_nodes(live)
+    for node in cluster.nodes:
+        node.log_path.unlink()
+        await node.start()
+    await wait_until_async(lambda: all("does not join it" in node.log_path.read_text() for node in live))
+
     await old.kill()  # The steps of the message.
     old.wipe_disk()
-    old.config = full_config
     await cluster.start_nodes([old])
     await assert_stored(await cluster.open_store("later"), acknowledged)
 
@@ -121,6 +149,8 @@ async def test_write_of_a_second_cluster_at_a_known_url_stops_no_coordinator(tmp
             await write_key(store, "data/other")
         async with open_external_store(live) as store:
             store._router._initial_urls.append(other.url)
+            store._router._local_url = other.url
+            await store._router.restore_local_route()
             await assert_stored(store, {"data/kept": await write_key(store, "data/kept")})
 
 

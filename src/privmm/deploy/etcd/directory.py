@@ -179,13 +179,19 @@ class MemberDirectory:
                 candidates.append((log.position, path))
         return max(candidates, key=lambda candidate: candidate[0])
 
-    def delete_unused_files(self) -> dict[Path, LogSummary | None]:
-        """Delete what a killed start has left, while no etcd runs. Return the logs that remain."""
-        logs = self.read_voter_logs()
-        for path in {*self.path.glob("data-*"), *self.path.glob(f"{REPLAY_PREFIX}*")} - logs.keys():
+    def delete_temporary_files(self) -> None:
+        """Free the space that a killed process has left. Call this while no etcd runs."""
+        for path in self.path.glob(f"{REPLAY_PREFIX}*"):
             shutil.rmtree(path, ignore_errors=True)
         for path in self.path.glob("data-*/member/wal/*.tmp"):  # etcd's next log file, which is empty.
-            path.unlink()
+            with contextlib.suppress(OSError):
+                path.unlink()
+
+    def delete_learner_directories(self) -> dict[Path, LogSummary | None]:
+        """Return the logs that remain. Call this while no etcd runs."""
+        logs = self.read_voter_logs()
+        for path in set(self.path.glob("data-*")) - logs.keys():
+            shutil.rmtree(path, ignore_errors=True)
         return logs
 
     def create_data_directory(self) -> Path:
@@ -254,11 +260,11 @@ class MemberDirectory:
             elif inclusion is Inclusion.TRANSACTIONS:
                 shutil.rmtree(self._previous_path, ignore_errors=True)
                 path.rename(self._previous_path)
+                logger.info("previous_etcd_log_preserved", extra={"path": str(self._previous_path)})
             else:
-                new_path = path.rename(path.with_name(path.name.replace("data-", "foreign-")))
-                logger.error(
-                    "foreign_etcd_log_preserved", extra={"path": str(new_path), "cause": inclusion.value}
-                )
+                new_path = path.rename(path.with_name(f"foreign-{secrets.token_hex(4)}"))
+                details = {"path": str(new_path), "cause": inclusion.value}
+                logger.error("foreign_etcd_log_preserved", extra=details)
 
     def mark_corrupt(self, data_directory: Path) -> None:
         _write_durably(data_directory / "corrupt", b"")

@@ -126,6 +126,8 @@ async def open_etcd_store(
                 await check_external_setup(router)
         if member:
             await wait_until_set(member.has_started, JOIN_WAIT_S)
+            if member.has_refused_store:
+                await member.has_started.wait()
             await router.restore_local_route()
         if etcd.external_urls:
             await check_external_versions(gateway, urls)
@@ -157,8 +159,9 @@ class HostedMember:
         self._member_id = ""
         self._has_learner = False
         self._transfer_allowed_at = 0.0
-        self._election_names: set[str] = set()
-        """The members that have waited together with this one since it last voted."""
+        self._candidate_names: set[str] = set()
+        """Those of all elections since this member last voted."""
+        self.has_refused_store = False
 
     async def check_uniqueness(self) -> None:
         """Raise if another process hosts this member, because a start removes the member of the same name."""
@@ -178,10 +181,11 @@ class HostedMember:
         while True:
             started_at = time.monotonic()
             try:
+                await asyncio.to_thread(self.directory.delete_temporary_files)
                 is_unfit = failed_seed_count >= MAXIMUM_FAILED_SEED_COUNT
                 election = StartElection(self._config, self._etcd, self._gateway, self.directory, is_unfit)
                 start = await election.decide_start(delay_s)
-                self._election_names |= election.waiting_names
+                self._candidate_names |= election.candidate_names
                 self._program = await asyncio.to_thread(find_etcd)  # A package upgrade may have replaced it.
                 self.directory.clear_forced_recovery()
                 async with contextlib.AsyncExitStack() as stack:
@@ -194,7 +198,7 @@ class HostedMember:
                         logger.info("etcd_member_removed")
                         self.has_started.set()
                         return
-                    failed_seed_count, self._election_names = 0, set()
+                    failed_seed_count, self._candidate_names = 0, set()
                     if self._gate:
                         self._gate.is_clear.set()
                     self.has_started.set()
@@ -217,7 +221,7 @@ class HostedMember:
     async def _start_seed(self, stack: contextlib.AsyncExitStack, seed: Seed) -> tuple[EtcdProcess, Path]:
         """Start as the only voter. Clients stay away until a second member has joined."""
         options = [f"--initial-cluster={self._config.name}={self._peer_url}"]
-        logs = await asyncio.to_thread(self.directory.delete_unused_files)
+        logs = await asyncio.to_thread(self.directory.delete_learner_directories)
         if seed.data_directory is None:
             logger.info("etcd_cluster_created")
             path = await asyncio.to_thread(self.directory.create_data_directory)
@@ -248,11 +252,12 @@ class HostedMember:
         }
 
     async def _check_store_may_lack_writes(self, remote: Reconfigurator) -> None:
-        """Raise unless the voters are a majority of the members, or shared an election with this one."""
+        """Raise unless the voters are a majority of the members, or include an election's candidate."""
         voter_names = {member.name for member in (await remote.read_membership())[0] if not member.is_learner}
         listed_names = {self._config.name, *self.directory.other_client_urls}
         has_majority = 2 * len(voter_names & listed_names) > len(listed_names)
-        if not (has_majority or voter_names & self._election_names):
+        if not (has_majority or voter_names & self._candidate_names):
+            self.has_refused_store = True
             raise ClusterUnavailableError(
                 f"{self.directory.path} holds writes that the etcd of {', '.join(sorted(voter_names))} "
                 "lacks, which has no majority of the members, so this member does not join it: to keep the "
@@ -308,7 +313,7 @@ class HostedMember:
         """Replace this coordinator's old member. Return None if it is retired and no longer needed."""
         remote = Reconfigurator(self._gateway, quorum.url)
         await self._wait_for_gate(remote)
-        logs = await asyncio.to_thread(self.directory.delete_unused_files)
+        logs = await asyncio.to_thread(self.directory.delete_learner_directories)
         path = await asyncio.to_thread(self.directory.create_data_directory)
         async with contextlib.AsyncExitStack() as join_stack:
             learner_stack = await join_stack.enter_async_context(contextlib.AsyncExitStack())

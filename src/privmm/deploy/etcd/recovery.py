@@ -170,8 +170,8 @@ class StartElection:
         self._request: RecoveryRequest | None = None
         self._required_names: set[str] = set()
         """Those that were reachable at any time since `_request`."""
-        self.waiting_names: set[str] = set()
-        """The members that have waited together with this one."""
+        self.candidate_names: set[str] = set()
+        """The waiting members that an operator has chosen, or that no recovery separates from this one."""
 
     async def decide_start(self, delay_s: float = 0.0) -> Quorum | Seed:
         """Return a quorum to join, or this member's committed log.
@@ -399,7 +399,8 @@ class StartElection:
             self._state = replace(self._state, position=min(self._state.position, waiting[0].position))
 
     def _observe_state(self, state: WaitingState) -> None:
-        self.waiting_names.add(state.name)
+        if state.recovery_request or state.position.has_same_recovery(self._state.position):
+            self.candidate_names.add(state.name)
         if state.rank > self._state.rank:
             self._deferred_until = time.monotonic() + DEFERRAL_S
         for name, url in (state.caller_urls | {state.name: state.client_url}).items():

@@ -15,6 +15,7 @@ from typing import NamedTuple, TypeVar
 
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.etcd.gateway import (
+    REQUEST_TIMEOUT_S,
     EtcdError,
     EtcdGateway,
     KeepAliveReply,
@@ -255,9 +256,16 @@ class EtcdRouter:
         voters = [member for member in await self.gateway.list_members(url) if not member.is_learner]
         if len(voters) < self._minimum_voter_count:
             raise EtcdError(f"{url}: the only voting member, waiting for a second")
-        self._discovered_urls = [url for member in voters for url in member.client_urls]
+        voter_ids = {member.id for member in voters}
+        voter_urls = [url for member in voters for url in member.client_urls]
+        if voter_ids.isdisjoint(self.voter_ids):  # A recovery on an old disk forms a second cluster.
+            known_urls = set(self._discovered_urls).difference(voter_urls)
+            quorum = await self.gateway.find_quorum(known_urls, PROBE_READ, REQUEST_TIMEOUT_S)
+            if quorum and quorum.reply.header.member_id in self.voter_ids:
+                raise EtcdError(f"{url}: not a member of the cluster at {quorum.url}")
+        self._discovered_urls = voter_urls
         self._members_listed_at = time.monotonic()
-        if self.voter_ids != (voter_ids := {member.id for member in voters}):
+        if self.voter_ids != voter_ids:
             self.voter_ids, self._diverged_ids = voter_ids, set()
         for event in self.membership_events:
             event.set()
