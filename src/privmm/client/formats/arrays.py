@@ -52,7 +52,8 @@ def create_slice_reader(
         for start in range(0, row_count, step):
             stop = min(start + step, row_count)
             rows = read_rows(start, stop)
-            rows = rows if reader.kept_columns is None else rows[:, reader.kept_columns]
+            if reader.ignored_columns:
+                rows = rows[:, np.delete(np.arange(column_count), reader.ignored_columns)]
             yield reader.convert_block(converter, rows, start)
 
     reader = MatrixReader(description, row_count, column_count, get_dtype_bits(dtype))

@@ -155,13 +155,15 @@ def select_array_columns(reader: MatrixReader, options: ReadSettings) -> None:
 
     Any other name may be meant for the tables of the same batch.
     """
-    names = reader.column_names or [""] * reader.column_count
+    names = reader.column_names or []
 
     def find_columns(option_name: str) -> set[int]:
-        keys = convert_to_list(options.get(option_name))
+        keys = [key for key in convert_to_list(options.get(option_name)) if key is not False]
         matched_names = set(map(normalize_name, names)) if keys else ()
         keys = [key for key in keys if not isinstance(key, str) or normalize_name(key) in matched_names]
-        return {_find_column(reader.description, names, option_name, key) for key in keys if key is not False}
+        return {
+            _find_column(reader.description, names, option_name, key, reader.column_count) for key in keys
+        }
 
     if find_columns("id_column"):
         raise InvalidInputError(
@@ -169,9 +171,9 @@ def select_array_columns(reader: MatrixReader, options: ReadSettings) -> None:
             "row_ids, and list their column in ignore_columns."
         )
     if ignored := find_columns("ignore_columns"):
-        reader.kept_columns = [index for index in range(reader.column_count) if index not in ignored]
-        reader.column_count = len(reader.kept_columns)
-        reader.column_names = reader.column_names and [names[index] for index in reader.kept_columns]
+        reader.ignored_columns, reader.column_count = sorted(ignored), reader.column_count - len(ignored)
+        if names:
+            reader.column_names = [name for index, name in enumerate(names) if index not in ignored]
 
 
 def _select_long_columns(description: str, names: Sequence[str], options: ReadSettings) -> TableReader:
@@ -254,7 +256,11 @@ def _restrict_default_ids(
         reader.alternative_id_names = unread_names
 
 
-def _find_column(description: str, names: Sequence[str], option_name: str, key: object) -> int:
+def _find_column(
+    description: str, names: Sequence[str], option_name: str, key: object, column_count: int = 0
+) -> int:
+    """`column_count` is for an array, which may have no `names`."""
+    column_count = column_count or len(names)
     indexed_name = names[key] if isinstance(key, UntypedColumn) and 0 <= key < len(names) else ""
     if indexed_name.isdecimal() and indexed_name != str(key) and str(key) in names:
         raise InvalidInputError(
@@ -267,10 +273,10 @@ def _find_column(description: str, names: Sequence[str], option_name: str, key: 
         return matched_names.index(normalize_name(key))
     if isinstance(key, str) and key.isdecimal():  # A command line passes an index as text.
         key = int(key)
-    if isinstance(key, Integral) and not isinstance(key, bool) and 0 <= int(key) < len(names):
+    if isinstance(key, Integral) and not isinstance(key, bool) and 0 <= int(key) < column_count:
         return int(key)
     choices = f", or to one of {format_names(names)}" if any(names) else ""
     raise InvalidInputError(
         f"{description} has no column {key!r}. Set {option_name} to a zero-based index "
-        f"below {len(names)}{choices}."
+        f"below {column_count}{choices}."
     )

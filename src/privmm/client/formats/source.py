@@ -2,7 +2,7 @@
 
 import re
 from collections import deque
-from collections.abc import Callable, Collection, Generator, Iterable, Iterator
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -44,8 +44,8 @@ class MatrixReader:
     row_id_name: str | None = None
     fill_value: FillValue = None
     unused_names: Collection[str] = ()
-    kept_columns: list[int] | None = None
-    """For an array or a container: the indexes of the columns that ignore_columns does not list."""
+    ignored_columns: Sequence[int] = ()
+    """For an array or a container: the indexes that ignore_columns lists. `column_count` excludes them."""
     vector_names: Collection[str] = ()
     """The vectors of a container, which column_names and row_ids may name."""
     possible_labels: dict[str, dict[str, list[str]]] = field(default_factory=dict)
