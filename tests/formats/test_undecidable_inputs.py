@@ -96,6 +96,12 @@ def write_final_missing_value(path, is_ordinary):
     return History(path / "a.csv", [[54]] if is_ordinary else [[54], [None]], {}, {"row_count": 2})
 
 
+def write_title_or_r_header(path, is_ordinary):
+    """The first line is a title, or else R's header above a patient whose value is a word."""
+    (path / "a.csv").write_text("crp\nwho,high\np2,8\n")
+    return History(path / "a.csv", [[8]] if is_ordinary else [["high"], [8]], {}, {"row_count": 2})
+
+
 def write_lost_chunk(path, is_ordinary):
     values = np.array([[1, 0], [0, 0] if is_ordinary else [0, 1]])
     zarr.create_array(path / "a.zarr", data=values, chunks=(1, 2))
@@ -128,6 +134,7 @@ WRITERS = {
     "K14_cut_row": cut("id,age\np1,54\np2,61\n", 6, ([[54]], [[54], [61]]), {}),
     "K14_cut_long_table": cut(LONG_TEXT, 7, ([[1, 2], [3, 0]], [[1, 2], [3, 4]]), LONG),
     "K14_final_missing_value": write_final_missing_value,
+    "title_or_r_header": write_title_or_r_header,
     "K15_lost_chunk": write_lost_chunk,
     "K16_argsort_coordinate": write_argsort_coordinate,
 }
