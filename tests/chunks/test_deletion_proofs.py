@@ -2,8 +2,10 @@
 
 import json
 import os
+from unittest.mock import Mock
 
 import msgspec
+import psutil
 import pytest
 
 from privmm.chunks import collection, owners
@@ -13,6 +15,7 @@ from privmm.chunks.owners import get_owner_index
 from privmm.chunks.store import IDENTITY_VARIABLE, ChunkStore
 from privmm.chunks.unlinking import FileState, Unlinker
 from privmm.coordinator.api import housekeeping
+from privmm.errors import ClusterUnavailableError
 from privmm.metadata.deletion_records import DeletionRecord
 from privmm.metadata.records import (
     Counters,
@@ -24,7 +27,7 @@ from privmm.metadata.records import (
     UploadRecord,
 )
 from privmm.metadata.store import Write
-from tests.chunks.chunk_cluster import ChunkCluster, wait_until_async
+from tests.chunks.chunk_cluster import HOST, ChunkCluster, wait_until_async
 from tests.coordinator.test_maintenance import (
     check_matrix,
     create_matrix,
@@ -55,12 +58,13 @@ async def hide_record(cluster, record_type, name):
     await cluster.catalog.synchronize()
 
 
-async def write_product(cluster, run_id):
+async def write_product(cluster, run_id, state="succeeded"):
     await write_job(cluster, run_id, "running")
     chunks = tuple(await write_chunks(cluster, run_id))
     result = ResultRecord(run_id=run_id, rows=(0, 1), columns=(0, 1), chunks=chunks, counters=Counters())
     await cluster.write_record(ResultRecord, f"{run_id}/0-0", result)
-    await write_job(cluster, run_id, "succeeded")
+    await write_job(cluster, run_id, state)
+    return chunks
 
 
 async def create_reordered_copy(cluster):
@@ -194,6 +198,68 @@ async def test_deletion_is_kept_until_each_disk_has_applied_it(tmp_path, monkeyp
         await node.start()
         await wait_until_async(are_two_retained)
         assert not list_owners(cluster)
+
+
+async def test_deletion_that_a_read_only_disk_refuses_is_not_applied(cluster, monkeypatch):
+    monkeypatch.setattr(collection, "MIN_RETAINED_OWNER_COUNT", 0)
+    store, attempts = cluster.nodes[0].replicator.store, []
+
+    async def delete_nothing(versions):
+        attempts.append(store.applied_revision)
+
+    await create_matrix(cluster)
+    with monkeypatch.context() as patch:
+        patch.setattr(store, "delete", delete_nothing)
+        await cluster.write_record(MatrixRecord, "m", None)
+        await wait_until_async(lambda: len(attempts) > 4)
+        assert not any(attempts)
+    await wait_until_async(lambda: store.applied_revision)
+    assert not list_owners(cluster)
+
+
+async def test_abort_of_another_stores_upload_deletes_its_chunks_and_a_restore_does_not(cluster):
+    [node], aborted_id, restored_id = cluster.nodes, f"m-{'0' * 32}", f"m-{'1' * 32}"
+    for owner_id in (aborted_id, restored_id):
+        await write_chunks(cluster, owner_id)
+    await wait_until_async(lambda: len(node.preserver.chunk_ids) == 2)
+    await cluster.write_record(
+        DeletionRecord, "backup", DeletionRecord(owner_ids=(restored_id,), is_provisional=True)
+    )
+    url = f"https://{HOST}:{node.config.endpoint.port}/v1/uploads/{aborted_id}"
+    async with cluster.create_session("client").delete(url) as response:
+        assert response.ok
+    await wait_until_async(lambda: aborted_id not in list_owners(cluster))
+    await wait_for_sweep(cluster)
+    assert list_owners(cluster) == {restored_id}
+
+
+async def test_start_on_the_empty_mount_point_of_an_earlier_disk_is_a_failed_disk(cluster, monkeypatch):
+    [node], inventories = cluster.nodes, cluster.catalog.get_all(InventoryRecord)
+    mount_point = str(node.chunk_directory.resolve())
+    await node.stop()
+    with monkeypatch.context() as patch:
+        patch.setattr(psutil, "disk_partitions", lambda all: [Mock(mountpoint=mount_point)])
+        await node.start()
+        await wait_until_async(lambda: "c0" in inventories and inventories["c0"].mount_point == mount_point)
+    for _ in range(2):
+        await node.stop(wipe=True)
+        await node.start()
+        with pytest.raises(ClusterUnavailableError, match="to use this empty directory"):
+            await write_chunks(cluster, "owner")
+        await wait_until_async(lambda: inventories["c0"].disk_error)
+    await node.stop()
+    (node.chunk_directory / "state").mkdir()
+    await node.start()
+    await create_matrix(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record counts an unfinished job's results")
+async def test_hidden_result_of_an_unfinished_job_keeps_its_chunk_after_a_new_plan(cluster):
+    chunks = await write_product(cluster, "run", "running")
+    await hide_record(cluster, ResultRecord, "run/0-0")
+    await write_job(cluster, "run", "running", Plan("second", build_spec("run", 1).layout, "set", "set", ""))
+    await wait_for_sweep(cluster)
+    assert chunks[0].id in cluster.nodes[0].list_files()
 
 
 async def test_restored_owner_loses_its_deletion(cluster):

@@ -71,6 +71,15 @@ def test_restarted_shard_confirms_no_upload_on_an_empty_mount_point(cluster, tmp
     assert cluster.connect().multiply([[2]], [[3]]).item() == 6
 
 
+def test_host_of_an_etcd_member_exits_once_another_disk_is_mounted(tmp_path):
+    with start_cluster(0, 1, coordinators=2) as cluster:
+        node = cluster.coordinators[0]
+        (node.directory / "data").rename(tmp_path / "mount point")
+        (node.directory / "data").mkdir(exist_ok=True)
+        assert node.wait_for_exit(60) == 1
+        assert "has changed: mount the right disk" in node.log_path.read_text().splitlines()[-1]
+
+
 @pytest.mark.parametrize(("state", "chunk_count"), [("requested", 1), ("finished", 0)])
 def test_erasure_request_of_another_store_deletes_no_chunk_and_no_key(cluster, state, chunk_count):
     client, [node] = cluster.connect(), cluster.coordinators

@@ -45,6 +45,8 @@ class Collector:
         self._unchecked_run_ids: set[str] = set()
         """Those whose results may have to be deleted."""
         self._candidate_ids: set[str] = set()
+        self._deleted_owner_ids: set[str] = set()
+        """Those whose preserved files have yet to be reconsidered."""
         self._second_deletions = deque[tuple[float, set[str]]]()
         self._is_sweep_requested = True
         self._earliest_sweep_at = self._latest_sweep_at = 0.0
@@ -58,6 +60,9 @@ class Collector:
 
     async def delete_files(self) -> None:
         """Delete the files of released chunks, and sweep the directory for orphans if that is due."""
+        if self._deleted_owner_ids:
+            self._preserver.discard_owners(self._deleted_owner_ids)
+            self._deleted_owner_ids = set()
         store, released_ids = self._context.chunks.store, set(self._preserver.released_ids)
         chunk_ids = self._candidate_ids | released_ids
         if is_collection_suspended(self._catalog) or not await self._unlink_files(chunk_ids):
@@ -111,7 +116,9 @@ class Collector:
             if is_collection_suspended(self._catalog):
                 self._is_sweep_requested = True
                 return False
-            await self._unlinker.unlink_files(versions, {})
+            deleted_ids = await self._unlinker.unlink_files(versions, {})
+            if await self._context.chunks.store.get_versions(deleted_ids):  # The disk may be read-only.
+                self._swept_revision = 0
         return True
 
     def _has_discarded_results(self, run_id: str) -> bool:
@@ -126,6 +133,7 @@ class Collector:
     def _observe_record(self, record_type: type[Record], name: str, record: Record | None) -> None:
         if isinstance(record, DeletionRecord):
             self._unchecked_run_ids.update(record.owner_ids)
+            self._deleted_owner_ids.update(() if record.is_provisional else record.owner_ids)
             revision = self._catalog.get_revision(DeletionRecord, name)
             self._deletion_revision = max(self._deletion_revision, revision)
             self._is_sweep_requested = True

@@ -4,6 +4,8 @@ import contextlib
 import weakref
 from collections import Counter
 
+from msgspec.structs import replace
+
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.deletion_records import DeletionRecord
@@ -57,8 +59,8 @@ class OwnerIndex:
             key, record = (DeletionRecord, name), catalog.get(DeletionRecord, name)
             owner_ids = record.owner_ids if record else ()
             retained_ids = tuple(item for item in owner_ids if item not in matrices and item not in self.jobs)
-            if retained_ids != owner_ids:
-                updated = DeletionRecord(owner_ids=retained_ids) if retained_ids else None
+            if record and retained_ids != owner_ids:
+                updated = replace(record, owner_ids=retained_ids) if retained_ids else None
                 await catalog.transact({key: catalog.get_revision(*key)}, {key: updated})
         await delete_records(catalog, [(DeletionRecord, name) for name in self._list_droppable_deletions()])
 

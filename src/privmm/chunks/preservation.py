@@ -9,10 +9,12 @@ references protect nothing: it expires jobs and matrices that the right store ha
 import asyncio
 import contextlib
 import logging
+from collections.abc import Container
 from pathlib import Path
 
 import msgspec
 
+from privmm.chunks.format import get_owner_id
 from privmm.chunks.index import get_chunk_index
 from privmm.chunks.store import ChunkStore
 from privmm.errors import ClusterUnavailableError
@@ -79,8 +81,10 @@ class Preserver:
         await self._store.run_on_disk(self._read_files)
         store, saved = self._catalog.store, self._saved
         self._absent_checkpoint = saved.absent if saved and self._preserved.saved_ids else None
+        inventory = self._catalog.get(InventoryRecord, coordinator_name)
         if saved is None:  # Version 0.2.0 saved none.
-            inventory = self._catalog.get(InventoryRecord, coordinator_name)
+            if inventory and inventory.mount_point and not (file_ids or self._preserved.path.parent.exists()):
+                self._store.require_mount_point(Path(inventory.mount_point))
             is_known_store = inventory is not None
             is_upgrade = inventory is not None and inventory.applied_revision is None
         else:
@@ -106,6 +110,11 @@ class Preserver:
     def add_chunks(self, chunk_ids: set[str]) -> None:
         self.chunk_ids |= chunk_ids
         self._log_chunks(len(chunk_ids))
+
+    def discard_owners(self, owner_ids: Container[str]) -> None:
+        """Stop preserving the unknown chunks of deleted owners, unless this store is the wrong one."""
+        if self._absent_checkpoint is None:
+            self.chunk_ids -= {key for key in self.chunk_ids if get_owner_id(key) in owner_ids}
 
     async def save_checkpoint(self, revision: int) -> None:
         """Return once the saved checkpoint includes `revision`."""

@@ -125,6 +125,7 @@ class Inventory:
                 disk_error=self.disk_error,
                 preserved_chunk_count=len(self._preserved_ids),
                 applied_revision=self._store.applied_revision,
+                mount_point=str(self._store.mount_point),
             )
             if self._context.membership.is_registered and record != catalog.get(InventoryRecord, name):
                 await catalog.transact(self._context.membership.fence, {(InventoryRecord, name): record})

@@ -18,6 +18,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+import psutil
+
 from privmm.chunks.concurrency import SMALL_FRAME_BYTES
 from privmm.chunks.format import (
     FRAME_ALIGNMENT,
@@ -48,6 +50,7 @@ IDENTITY_VARIABLE = "PRIVMM_CHUNK_DIRECTORY_IDENTITY"
 """Gives a shard the `identity` of its main process's store. The mount may have changed before it started."""
 _RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """They say nothing about the disk."""
+_UNMOUNTED_SUFFIX = " unmounted"
 _THREAD_COUNT = 32
 
 logger = logging.getLogger(__name__)
@@ -161,16 +164,26 @@ class ChunkStore:
         self._descriptors = contextlib.ExitStack()
         self.identity = os.environ.get(IDENTITY_VARIABLE) or self._open_directories()
         self.device_id = int(self.identity.partition(":")[0])
+        mount_points = {Path(mount.mountpoint) for mount in psutil.disk_partitions(all=True)}
+        self._parents = [self.directory.resolve(), *self.directory.resolve().parents]
+        self.mount_point = next(filter(mount_points.__contains__, self._parents), self._parents[-1])
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "chunk-store")
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
         self._descriptors.close()
 
+    def require_mount_point(self, mount_point: Path) -> None:
+        """Fail this disk if it lies beneath `mount_point`, where an earlier process had its disk mounted."""
+        if mount_point in self._parents and self.mount_point in mount_point.parents:
+            self.mount_point, self.identity = mount_point, self.identity + _UNMOUNTED_SUFFIX
+
     def check_directory(self) -> None:
         """Raise OSError if the directory has been unmounted, mounted over or replaced. This call blocks."""
         if _format_identity(self._directories) != self.identity:
             cause = f"the mount of {self.directory} has changed: mount the right disk, and restart"
+            if self.identity.endswith(_UNMOUNTED_SUFFIX):
+                cause += f", or create {self.directory / 'state'} to use this empty directory"
             raise OSError(errno.ESTALE, cause)
 
     async def run_on_disk(self, function: Callable[..., T], *arguments: object) -> T:

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import logging
+import os
 from collections.abc import AsyncIterator
 
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.membership.erasure import check_etcd_certificate
 from privmm.coordinator.node import serve_coordinator
 from privmm.deploy.etcd.member import JoinGate, open_etcd_store
+from privmm.errors import PrivmmError
 from privmm.field.compilation import compile_kernels
 from privmm.metadata.etcd.store import EtcdStore
 from privmm.metadata.sqlite import SqliteStore
@@ -16,6 +18,7 @@ from privmm.metadata.store import MetadataStore
 from privmm.private_files import lock_directory
 from privmm.runtime import configure_logging, run_service, run_until_stopped
 
+_MOUNT_CHECK_INTERVAL_S = 0.1
 _ROLLBACK_LOG_INTERVAL_S = 60.0
 _logger = logging.getLogger(__name__)
 
@@ -24,10 +27,24 @@ def run_coordinator(config: CoordinatorConfig) -> None:
     """Serve until SIGTERM."""
     configure_logging()
     config.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    lock_directory(config.data_directory)
+    descriptor = lock_directory(config.data_directory)
     check_etcd_certificate(config)
     compile_kernels()
-    run_service(lambda stop: run_until_stopped(stop, _serve(config)))
+    run_service(lambda stop: run_until_stopped(stop, _serve(config), _monitor_mount(config, descriptor)))
+
+
+async def _monitor_mount(config: CoordinatorConfig, descriptor: int) -> None:
+    """A hosted member resolves its paths again, so it would apply one disk's state to another's logs."""
+    if config.etcd is None or config.name not in config.etcd.members:
+        await asyncio.Event().wait()
+    locked_status = status = os.fstat(descriptor)
+    while os.path.samestat(status, locked_status):
+        await asyncio.sleep(_MOUNT_CHECK_INTERVAL_S)
+        with contextlib.suppress(OSError):  # No other disk is at the path.
+            status = await asyncio.to_thread(os.stat, config.data_directory)
+    message = f"the mount of {config.data_directory} has changed: mount the right disk, and restart"
+    _logger.error("disk_failed", extra={"error": message})
+    raise PrivmmError(message)
 
 
 async def _serve(config: CoordinatorConfig) -> None:

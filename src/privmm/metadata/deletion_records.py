@@ -13,6 +13,8 @@ class DeletionRecord(Record, frozen=True, kw_only=True):
 
     PREFIX = "deletions/"
     owner_ids: tuple[str, ...]
+    is_provisional: bool = False
+    """A restore stores it before the owners' chunks, in case it is abandoned. It frees no preserved file."""
 
 
 def list_deleted_owners(

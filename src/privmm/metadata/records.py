@@ -318,6 +318,8 @@ class InventoryRecord(Record, frozen=True, kw_only=True):
     """Files of another metadata store, or of an unknown owner, which collection keeps."""
     applied_revision: int | None = None
     """The disk has applied every DeletionRecord up to it. None up to version 0.4.0, which wrote none."""
+    mount_point: str = ""
+    """Of the file system that holds the chunk directory."""
 
 
 class WorkerRecord(Record, frozen=True, kw_only=True):

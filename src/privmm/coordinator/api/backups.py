@@ -118,7 +118,7 @@ async def begin_restore(call: Call, backup_id: str, body: RestoreRequest) -> Non
             raise ConflictError(f"the restore of backup {restore.backup_id} is unfinished: repeat that one")
         if restore is None and not is_empty():
             raise ConflictError(_NOT_EMPTY_MESSAGE)
-        deletion = DeletionRecord(owner_ids=body.owner_ids)
+        deletion = DeletionRecord(owner_ids=body.owner_ids, is_provisional=True)
         if (
             body.owner_ids
             and transaction.get(DeletionRecord, name := f"{backup_id}-{body.owner_ids[0]}") != deletion

@@ -11,11 +11,13 @@ from aiohttp import web
 
 from privmm.chunks.copies import COPIES_PATH, ChunkLostError, CopyQuery, confirm_copies, list_local_copies
 from privmm.chunks.manifests import CommitRequest, Manifest, Matrix, UploadReply
+from privmm.chunks.owners import get_owner_index
 from privmm.coordinator.api.monitoring.data_audit import add_data_audit_record, record_read
 from privmm.coordinator.api.routing import Call, LimitError, NotFoundError, RouteTable, project_record
 from privmm.coordinator.api.upload_checks import check_manifest, compute_statistics
 from privmm.errors import InvalidInputError
 from privmm.metadata.catalog import Catalog
+from privmm.metadata.deletion_records import DeletionRecord
 from privmm.metadata.records import (
     CoordinatorRecord,
     JobRecord,
@@ -258,6 +260,12 @@ async def abort_upload(call: Call, matrix_id: str) -> None:
     def build(transaction: Transaction) -> None:
         if upload := transaction.get(UploadRecord, matrix_id):
             _delete_upload(transaction, matrix_id, upload)
+        elif (
+            re.fullmatch(MATRIX_ID_PATTERN, matrix_id)
+            and transaction.get(MatrixRecord, matrix_id) is None
+            and matrix_id not in get_owner_index(call.api.catalog).deleted_ids
+        ):  # It was opened on an earlier store, and its client may have sent chunks since.
+            transaction.put(secrets.token_hex(8), DeletionRecord(owner_ids=(matrix_id,)))
 
     await run_transaction(call.api.catalog, build)
 
