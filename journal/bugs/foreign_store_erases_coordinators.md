@@ -10,8 +10,10 @@ One start with another cluster's data directory lowered T from 3 to 1 for good.
 **Fix.** A store records its authority, and a coordinator of another exits before it writes or obeys anything. Scoping each record to an authority was rejected: the visitor would still register there, and merge exclusions both ways.
 A store of 0.4.0 is claimed only by a coordinator whose file holds its dated policy record, so that a visitor does not lock the owner out.
 
+The cluster's own store can be the wrong one too. So an erasure is also refused while the disk preserves a chunk, and if a finished erasure of that name did not revoke this certificate.
+
 **Cost.** A new authority can no longer take over an old one's data directories. A backup moves the data.
 
 **The scripts.** Both wait for the coordinator to serve on the wrong store, so they now end in their set-up.
 
-**Test.** `tests/deploy/test_store_ownership.py`.
+**Test.** `tests/deploy/test_store_ownership.py`, and `test_erasure_request_of_another_store_deletes_no_chunk_and_no_key` in `tests/deploy/test_last_copies_in_processes.py`.

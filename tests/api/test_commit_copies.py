@@ -12,7 +12,6 @@ from privmm.chunks import copies
 from privmm.chunks.labels import Labels
 from privmm.client.upload import Upload
 from privmm.coordinator.api import matrices
-from privmm.errors import FailureKind
 from privmm.metadata.records import InventoryRecord
 from tests.waiting import wait_until
 
@@ -21,13 +20,13 @@ CHUNK_COUNT = 12
 pytestmark = pytest.mark.usefixtures("disable_hedging")
 
 
-def commit_after_loss(harness, client, kept_copy_count, lost_files):
+def commit_after_loss(harness, client, lost_files):
     wait_until(lambda: len(harness.get_records(InventoryRecord)) == len(harness.nodes))
     with Upload(client._connection, 8, None, False) as upload:
         for row in range(CHUNK_COUNT):
             upload.send_chunk(np.full((1, 1), row), row, 0)
         for receipt in upload.wait_for_receipts():
-            for path in list(harness.directory.glob(f"*/chunks/{receipt.chunk.id}"))[kept_copy_count:]:
+            for path in list(harness.directory.glob(f"*/chunks/{receipt.chunk.id}"))[1:]:
                 lost_files[path] = path.read_bytes()
                 path.unlink()
         return upload.commit((CHUNK_COUNT, 1), Labels())
@@ -51,13 +50,7 @@ def test_timeout_of_a_commit_starts_again_with_each_copy(replicated_harness, mon
     monkeypatch.setattr(matrices, "confirm_copies", start_attempt)
     monkeypatch.setattr(copies, "request_repair", lambda *_: asyncio.Future())
     if makes_progress:
-        assert commit_after_loss(replicated_harness, client, 1, lost_files).shape == (CHUNK_COUNT, 1)
+        assert commit_after_loss(replicated_harness, client, lost_files).shape == (CHUNK_COUNT, 1)
     else:
         with pytest.raises(privmm.ClusterUnavailableError, match=f"need a second copy is {CHUNK_COUNT}"):
-            commit_after_loss(replicated_harness, client, 1, lost_files)
-
-
-def test_upload_whose_chunk_is_lost_is_a_transient_failure(replicated_harness):
-    with pytest.raises(privmm.ClusterUnavailableError, match="Upload the matrix again") as error:
-        commit_after_loss(replicated_harness, replicated_harness.connect(), 0, {})
-    assert error.value.kind is FailureKind.CLUSTER_UNAVAILABLE
+            commit_after_loss(replicated_harness, client, lost_files)

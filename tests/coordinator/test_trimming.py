@@ -94,6 +94,20 @@ async def test_surplus_copy_is_deleted_only_beside_two_verified_holders(tmp_path
         assert (chunk.id in node.list_files()) == (fault is not None)
 
 
+async def test_disk_takes_many_chunks_back_in_one_write_of_their_record(tmp_path, monkeypatch):
+    monkeypatch.setattr("tests.coordinator.test_maintenance.ROW_COUNT", 100)
+    async with ChunkCluster(tmp_path) as cluster:
+        node, writes = cluster.nodes[2], []
+        chunks = await create_matrix(cluster, writers=[node])
+        await set_holders(cluster, ["c0", "c1"])
+        await node.catalog.synchronize()
+        node.catalog.subscribe(lambda record_type, *_: writes.append(record_type))
+        inventory = Repairer(node.context).inventory
+        inventory.unheld_ids.update(chunk.id for chunk in chunks)
+        await Trimmer(node.context, inventory, node.preserver).delete_surplus_copies()
+        assert writes.count(MatrixRecord) == 1
+
+
 async def test_read_only_disk_takes_no_chunk_back(tmp_path):
     async with ChunkCluster(tmp_path) as cluster:
         chunks, node = await create_matrix(cluster), cluster.nodes[2]

@@ -25,7 +25,9 @@ from privmm.chunks.unlinking import Unlinker
 from privmm.metadata.backup_records import is_restoring
 from privmm.metadata.records import Chunk, CoordinatorRecord, RetirementRecord
 
-BATCH_SIZE = 32
+BATCH_SIZE = 512
+"""Each batch rewrites whole records, of up to 1.4 MB, and etcd keeps those versions until it compacts."""
+VERIFICATION_BATCH_SIZE = 32
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +53,10 @@ class Trimmer:
             if versions := await self._store.get_versions(filter(self._get_surplus_chunk, batch)):
                 await self._context.catalog.synchronize()
                 await self._replace_fuller_holders(self._list_surplus_chunks(versions))
-                await self._delete_copies(versions)
+                for index in range(0, len(batch), VERIFICATION_BATCH_SIZE):
+                    ids = versions.keys() & batch[index : index + VERIFICATION_BATCH_SIZE]
+                    if not (self._inventory.disk_error or is_restoring(self._context.catalog)):
+                        await self._delete_copies({chunk_id: versions[chunk_id] for chunk_id in ids})
 
     async def _replace_fuller_holders(self, chunks: list[Chunk]) -> None:
         name = self._context.config.name
