@@ -1,5 +1,6 @@
 """Handles of acknowledged jobs, with the semantics of concurrent.futures."""
 
+import copy
 import itertools
 import math
 import queue
@@ -437,7 +438,7 @@ def _iterate_completed(jobs: list[Job], deadline: float | None, progress: Progre
                         continue
                     raise TimeoutError(f"{len(unfinished)} of {len(jobs)} jobs are unfinished") from None
                 if isinstance(outcome, PrivmmError):
-                    raise type(outcome)(*outcome.args)
+                    raise copy.copy(outcome)  # Other waits get the same error.
                 job = unfinished.pop(run_id)
                 job._record_end(outcome)
                 report_progress(len(jobs) - len(unfinished), len(jobs))

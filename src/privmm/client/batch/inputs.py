@@ -139,7 +139,14 @@ class Input(Factor):
             return super().load_source()
 
     def describe_error(self, error: InvalidInputError) -> InvalidInputError:
-        """Name the input at fault, which is this one unless its read has read another."""
+        """Name the input at fault, which is this one unless its read has read another.
+
+        A file that is being written explains any error.
+        """
+        try:
+            self.check_unchanged()
+        except InvalidInputError as change:
+            error = change
         side, name = error.subject = error.subject or (self.side, self.name)
         return error.reword(f"{side} {name!r}: {error}")
 

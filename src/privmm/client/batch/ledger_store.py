@@ -18,7 +18,7 @@ from typing import Any
 
 from privmm.client.formats import Location
 from privmm.client.formats.parallel import map_in_threads
-from privmm.errors import InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError
 from privmm.private_files import lock_directory
 from privmm.protocol.batch_api import have_common_products
 
@@ -139,7 +139,10 @@ def lock_part(directory: Path, part: tuple[int, int]) -> Iterator[None]:
     """
     with contextlib.ExitStack() as resources:
         if part[1] == 1:
-            resources.callback(os.close, lock_directory(directory))
+            try:
+                resources.callback(os.close, lock_directory(directory))
+            except InvalidInputError as error:
+                raise InvalidInputError(str(error), kind=FailureKind.CONCURRENT_RUN) from None
             yield
             return
         own_path = directory / f"{STORE_NAME}{_get_part_suffix(part)}.lock"
@@ -161,6 +164,7 @@ def lock_part(directory: Path, part: tuple[int, int]) -> Iterator[None]:
                 fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
             except BlockingIOError:
                 raise InvalidInputError(
-                    f"another privmm process runs this part in {directory}: stop it, or choose another part"
+                    f"another privmm process runs this part in {directory}: stop it, or choose another part",
+                    kind=FailureKind.CONCURRENT_RUN,
                 ) from None
         yield

@@ -123,7 +123,8 @@ class WriteLease:
                 file_name = min(claim.file_names & self._claim.file_names)
                 raise ConcurrentRunError(
                     f"part {rival.part[0]}/{rival.part[1]} was started with other weight files, and may be "
-                    f"writing {self._directory / file_name}. {_FORCE_ADVICE}"
+                    f"writing {self._directory / file_name}. {_FORCE_ADVICE}",
+                    kind=FailureKind.CONCURRENT_RUN,
                 )
         for rival, claim in self._rivals.items():
             self.verify_ownership()

@@ -1,0 +1,13 @@
+# An input that was being written gave exit status 1
+
+**Found by** a tester, a model, on 0.4.0.
+
+**Symptom.** A cohort's file grew during the run. The batch called it truncated, and exited with 1.
+
+**Cause.** Only a complete read was followed by the check for a change.
+
+**Fix.** A batch checks the input for a change whenever it reports that input's error.
+
+**Open.** `multiply` still reports such a file as truncated.
+
+**Test.** `test_incomplete_file_is_retryable_only_while_it_grows` in `tests/cli/test_batch_retries.py`.
