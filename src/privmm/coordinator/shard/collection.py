@@ -231,7 +231,7 @@ class CollectedCell:
         """A collector's report may wait behind its result for another cell, which has its own deadline."""
         due_at = author.forwarded_at + timeout_s
         names = (c.session.identity.name for c in self.collectors if author.name not in c.part_hashes)
-        return now > due_at and not any(self._timing.is_replying(name, due_at) for name in names)
+        return now > due_at and not any(self._timing.is_replying(name, due_at, now) for name in names)
 
     def _replace_collectors(self, collectors: list[CollectorRecord]) -> None:
         keys = list(dict.fromkeys(collector.session.key for collector in collectors))

@@ -76,11 +76,10 @@ class CollectorTiming:
             self._slack_restored_at[name] = max(restored_at, self._slack_restored_at.get(name, now))
         return max(0.0, elapsed_s - usual_s)
 
-    def is_replying(self, name: str, requested_before: float) -> bool:
-        return any(
-            item == name and reply.started_at < requested_before and reply.ended_at == math.inf
-            for item, reply in self._replies
-        )
+    def is_replying(self, name: str, requested_before: float, now: float) -> bool:
+        """The payloads of an abandoned reply may still be in transit."""
+        replies = (reply for item, reply in self._replies if item == name and reply.expected_sizes)
+        return any(r.started_at < requested_before and now < r.ended_at + _MAX_SLACK_S for r in replies)
 
     def _get_slack_s(self, name: str, now: float) -> float:
         return _MAX_SLACK_S - max(0.0, self._slack_restored_at.get(name, now) - now) / _SLACK_RECOVERY_FACTOR
@@ -122,12 +121,8 @@ class CollectorTiming:
 
     def get_open_deadline(self, transfer_s: float, first_offer_at: float, now: float) -> float:
         """An OpenCollection waits in the same queues as a Forward."""
-        return (
-            first_offer_at
-            + _MIN_TIMEOUT_S
-            + _MAX_SLACK_S
-            + self.get_push_timeout_s(transfer_s, first_offer_at, now)
-        )
+        timeout_s = self.get_push_timeout_s(transfer_s, first_offer_at, now)
+        return first_offer_at + max(_MIN_TIMEOUT_S + _MAX_SLACK_S, timeout_s)
 
     def record_outcome(self, name: str, has_failed: bool, now: float) -> None:
         self._outcomes[name] = now, has_failed
