@@ -217,6 +217,15 @@ def test_a_lost_role_is_lost_in_every_open_cell_and_as_a_spare():
     assert cell.open_cell(3).collectors[0].session.key == "1"
 
 
+def test_a_pause_of_the_fleet_ends_the_collections_that_no_push_has_reached():
+    cell = Cell()
+    cell.push_parts(cell.authors[0])
+    other = cell.open_cell(2)
+    other.receive_offer(cell.authors[0], Offer(2, 1e8))
+    cell.table.set_pauses(RolePauses({}, {}, is_fleet_paused=True))
+    assert cell.cell.collectors and not other.collectors and cell.receiver.grant_piece.called
+
+
 def test_further_connections_of_a_tenth_make_no_collector_unreachable():
     cell = Cell()
     for index in range(8):

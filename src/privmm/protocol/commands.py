@@ -100,6 +100,8 @@ class RolePauses(Message, frozen=True):
 
     peers: dict[str, tuple[int, float]]
     collectors: dict[str, tuple[int, float]]
+    is_fleet_paused: bool = False
+    """Whether the workers seem not to reach each other."""
     age_s: float = 0.0
 
 

@@ -79,8 +79,9 @@ class PeerRoles:
         message = RolePauses(
             describe_pauses((name, history.peer_pause) for name, history in items),
             describe_pauses((name, history.collector_pause) for name, history in items),
+            self.is_paused,
         )
-        for shard in self._fleet.shards if message.peers or message.collectors else ():
+        for shard in self._fleet.shards if message != RolePauses({}, {}) else ():
             self._outbox.send_to_shard(shard, message)
 
     def remove_worker(self, worker: FleetWorker) -> None:
@@ -138,6 +139,7 @@ class PeerRoles:
             is_repeated = now < self._paused_until + tuning.MAX_FLEET_PAUSE_S
             self._pause_s = 2 * self._pause_s if is_repeated else tuning.MIN_FLEET_PAUSE_S
             self._paused_until = now + min(self._pause_s, tuning.MAX_FLEET_PAUSE_S)
+            self.has_unsent_pauses = True
 
     def choose_dealers(self, share: Share, recipient_count: int) -> Dealing | None:
         """Return None if the shard should send `share` itself."""

@@ -183,6 +183,12 @@ class CollectedCell:
             collector.session.send_message(messages.CloseCollection(collector.collection_id))
         self.collectors, self._audit = [], None
 
+    def drop_unproven_collectors(self) -> None:
+        """Take all pieces directly, unless a push has arrived."""
+        if self.collectors and not self.peer_bytes:
+            self._candidate_keys = []
+            self.open_collections()
+
     def confirm_collection(self, collector: CollectorRecord, has_memory: bool) -> None:
         if collector.is_open:
             return

@@ -118,6 +118,8 @@ class CollectionTable:
 
     def set_pauses(self, pauses: RolePauses) -> None:
         self._pauses, self._pauses_received_at = pauses, self.actions.get_time()
+        for cell in self.cells.values() if pauses.is_fleet_paused else ():
+            cell.drop_unproven_collectors()
         self._check_cells()
 
     def return_pauses(self) -> None:
