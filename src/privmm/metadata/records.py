@@ -210,11 +210,6 @@ class JobRecord(Record, frozen=True, kw_only=True):
         return f"{self.run_id}-{self.plan.id if self.plan else 'masks'}"
 
     @property
-    def is_checked(self) -> bool:
-        """Before version 0.2.0, which added `max_magnitude`, the default tolerance let wrong scores pass."""
-        return self.max_magnitude is not None or self.error_bound == 0
-
-    @property
     def conversion_error(self) -> float:
         magnitude = 2.0 ** (self.magnitude_bits - 1) if self.max_magnitude is None else self.max_magnitude
         return magnitude * 2.0**-53 if magnitude >= 2.0**53 else 0.0

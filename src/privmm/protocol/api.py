@@ -206,8 +206,6 @@ class JobInfo(Reply, frozen=True, kw_only=True):
     result_ttl_s: float | None
     error_bound: float | None = None
     """A proven bound on the error that rounding the inputs causes in an entry. None if it is unknown."""
-    is_checked: bool = True
-    """False if an older version, with a weaker default tolerance, may have accepted rounded inputs."""
     conversion_error: float = 0.0
     """A bound on what the conversion of the integers to float64 adds, in their units."""
     refusal: Refusal | None = None

@@ -30,10 +30,9 @@ class BatchContext:
 
     def get_job_key(self, product: Product) -> str:
         """A run adopts only a job with this key, and takes the centres and the scales from the job."""
-        features = product.features
-        return compute_key(
-            product.job_key, self.preparer.get_preparation_key(features), self._get_column_key(features)
-        )
+        features, weights = product.inputs
+        preparation = self.preparer.get_preparation_key(features), self._get_column_key(features)
+        return compute_key(features.key, weights.key, product.scoring.list_job_settings(), preparation)
 
     def _compute_column_key(self, features: Input) -> str:
         """The models decide which columns are read. A function is not called for that without need."""

@@ -28,8 +28,9 @@ LIFETIME_S = 7 * 24 * 3600.0
 
 
 def create_name(prefix: str, label: str, key: str) -> str:
+    """A long label is truncated, so the name's own key covers all of it."""
     mark = "…" * (len(label) > MAX_LABEL_LENGTH)
-    return f"{prefix}{replace_unprintable(label[:MAX_LABEL_LENGTH])}{mark}-{key}"
+    return f"{prefix}{replace_unprintable(label[:MAX_LABEL_LENGTH])}{mark}-{compute_key(label, key)}"
 
 
 def split_variant(name: str) -> tuple[str, str]:
@@ -142,10 +143,7 @@ class BatchMatrices:
             self._delete_matrices(item)
 
     def _get_name(self, slot: Slot) -> str:
-        label, key = slot.item.name, slot.item.key
-        name = create_name(
-            self._ledger.name_prefix, label, compute_key(key, label) if len(label) > MAX_LABEL_LENGTH else key
-        )
+        name = create_name(self._ledger.name_prefix, slot.item.name, slot.item.key)
         return f"{name}+{slot.variant}" if slot.variant else name
 
     def _obtain_matrix(self, slot: Slot) -> Matrix:

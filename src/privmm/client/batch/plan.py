@@ -48,10 +48,6 @@ class Product:
         return (self,)
 
     @property
-    def job_key(self) -> str:
-        return compute_key(self.features.key, self.weights.key, *self.scoring.list_job_settings())
-
-    @property
     def output_key(self) -> str:
         keys = self.features.get_key_for(self.weights), self.weights.key
         return compute_key(

@@ -14,8 +14,8 @@ from privmm.client.batch.budget import MAX_HELD_JOB_COUNT, JobBudget
 from privmm.client.batch.consumer_calls import ConsumerCalls
 from privmm.client.batch.context import BatchContext
 from privmm.client.batch.delivery import Deliverer, Delivery
-from privmm.client.batch.inputs import Input, compute_key
-from privmm.client.batch.matrices import LIFETIME_S, MAX_LABEL_LENGTH, BatchMatrices, Slot, create_name
+from privmm.client.batch.inputs import Input
+from privmm.client.batch.matrices import LIFETIME_S, BatchMatrices, Slot, create_name
 from privmm.client.batch.packs import PackedProduct
 from privmm.client.batch.plan import Product
 from privmm.client.batch.stream import BlockStream
@@ -133,10 +133,7 @@ class BatchRunner:
 
     def _get_job_id(self, product: Product) -> str:
         label, key = "__".join(product.names), self._context.get_job_key(product)
-        # Several names may have the same inputs, and a long label is truncated.
-        is_aliased = product.names != (product.features.name, product.weights.name)
-        needs_label = is_aliased or len(label) > MAX_LABEL_LENGTH
-        return create_name(self._ledger.name_prefix, label, compute_key(key, label) if needs_label else key)
+        return create_name(self._ledger.name_prefix, label, key)
 
     def _recover_jobs(self, products: Sequence[Product]) -> dict[Product, Job]:
         """Adopt the jobs of an earlier run that are still needed, and delete the others."""

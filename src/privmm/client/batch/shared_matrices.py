@@ -106,8 +106,8 @@ class SharedMatrices(BatchMatrices):
 
     def _create_shared_name(self, slot: Slot, *fields: object) -> str:
         """With `fields`, return that of another matrix, which is deleted with the slot's."""
-        item, key = slot.item, _compute_slot_key(slot, *fields)
-        return create_name(f"batch-{self._ledger.batch_id}-", item.name, f"{key}-{self._group_indexes[item]}")
+        prefix, key = f"batch-{self._ledger.batch_id}-", _compute_slot_key(slot, *fields)
+        return f"{create_name(prefix, slot.item.name, key)}-{self._group_indexes[slot.item]}"
 
     def _upload_shared(self, slot: Slot, name: str) -> Matrix:
         return self._upload_input(slot, name, overwrite=False)
