@@ -11,6 +11,9 @@ mechanism lets `ignore_columns` leave out a code.
 
 **Same mistake.** A first row with text was taken for a possible header, although `long` names the header's cells.
 
+**Regressions of the first version,** found by reading it. A repeated header became a patient, since its code is unlisted. An ID that is a
+column's name is now refused. The command line parsed `ignore_columns=250.00` as a float, and so left out the code `250.0`.
+
 **Cost.** A typed table whose whole value column is text is still refused.
 
 **Tests.** `test_values_of_an_unused_code_are_not_read` in `tests/formats/test_long_tables.py`;

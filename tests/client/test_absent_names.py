@@ -11,7 +11,7 @@ import pytest
 import xarray as xr
 
 from privmm import InvalidInputError
-from privmm.cli.inputs import add_flag_hint
+from privmm.cli.inputs import _parse_reader_options, add_flag_hint
 from tests.client import test_matching
 
 client = test_matching.client
@@ -262,3 +262,9 @@ def test_output_depends_on_the_value_of_a_key_above_its_cohort(client, tmp_path)
         (directory / "part-0.csv").write_text("id,age\np1,50\n")
         client.run_batch(directory.parent, {"m": MODEL}, tmp_path / "out", **options)
         assert np.load(tmp_path / "out/north__m.npy").item() == 50 + 1000 * value
+
+
+def test_command_line_keeps_the_spelling_of_a_code():
+    texts = ("ignore_columns=250.00,1e+05", "ignore_columns=3", "partition_columns=a", "partition_columns=b")
+    expected = {"ignore_columns": ["250.00", "1e+05", 3], "partition_columns": ["a", "b"]}
+    assert _parse_reader_options(None, None, texts) == expected

@@ -185,3 +185,10 @@ def test_uuids_are_ids_in_any_table(tmp_path, options):
 def test_total_rows_are_refused(store_cells):
     with pytest.raises(InvalidInputError, match=r"'Total'.*summary"):
         read_matrix(store_cells(CELLS.assign(patient=["p1", "p2", "Total"])), **LONG)
+
+
+@pytest.mark.parametrize("long", ["patient,code,value", "0,1,2"])
+def test_repeated_header_is_no_patient_with_an_unused_code(tmp_path, long):
+    (path := tmp_path / "a.csv").write_text("patient,code,value\n0,b,1\npatient,code,value\n1,b,2\n")
+    with pytest.raises(InvalidInputError, match="repeated header"):
+        read_matrix(path, long=long, used_columns={"b"})

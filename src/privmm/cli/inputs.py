@@ -70,6 +70,8 @@ def _parse_reader_options(
                 value = ast.literal_eval({"true": "True", "false": "False"}.get(value_text, value_text))
         if key in ("ignore_columns", "partition_columns"):
             columns = value if isinstance(value, list | tuple) else [value]
+            if any(isinstance(column, float) for column in columns):  # As a float, 250.00 is another code.
+                columns = [name.strip(" '\"") for name in value_text.strip("[]()").split(",")]
             value = [*options.get(key, []), *map(mark_number, columns)]
         options[key] = mark_number(value) if key == "id_column" else value
     return options

@@ -16,7 +16,7 @@ from privmm.client.formats.containers import (
     get_vector_length,
 )
 from privmm.client.formats.frames import open_frame
-from privmm.client.formats.options import ReadSettings, convert_to_list, mark_outer_names
+from privmm.client.formats.options import ReadSettings, mark_outer_names
 from privmm.client.formats.source import MatrixReader
 from privmm.errors import InvalidInputError
 
@@ -76,21 +76,12 @@ def _open_data_array(array: Any, options: ReadSettings) -> MatrixReader:
         choice = options.get("row_ids")
         is_selected = isinstance(choice, str) and choice in reader.vector_names
         reader.row_id_name = str(choice) if is_selected else coordinate_paths[0]
-    if options.get("id_column") is None and not convert_to_list(options.get("ignore_columns")):
+    if options.get("id_column") is None:
         return reader
-    return _select_columns(reader, array.values, mark_outer_names(options, reader.unread_names))
-
-
-def _select_columns(reader: MatrixReader, values: Any, options: ReadSettings) -> MatrixReader:
-    """Apply id_column and ignore_columns to the `values` that `reader` labels."""
-    has_id_column = options.get("id_column") is not None
-    frame = pandas.DataFrame(values, columns=reader.column_names, copy=False)
-    table = open_frame(frame, options if has_id_column else {**options, "id_column": False})
+    frame = pandas.DataFrame(array.values, columns=reader.column_names, copy=False)
+    table = open_frame(frame, mark_outer_names(options, reader.unread_names))
     table.undeclared_columns, table.vector_names = reader.undeclared_columns, reader.vector_names
     table.unread_names |= reader.unread_names
     if reader.column_names is None:
         table.column_names = None
-    if not has_id_column:
-        table.undeclared_rows, table.has_default_index = reader.undeclared_rows, False
-        table.row_ids, table.row_id_name = reader.row_ids, reader.row_id_name
     return table

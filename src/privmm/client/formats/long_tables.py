@@ -168,8 +168,12 @@ class LongTable:
         advice = "or set raw_values=True if each text is an ID of its own."
         if float_id := next(filter(FLOAT_ID_PATTERN.fullmatch, row_ids), None):
             raise InvalidInputError(f"{subject} has floats such as {float_id!r}. Write integers, {advice}")
-        if total_id := next((row_id for row_id in row_ids if row_id.lower() in TOTAL_ROW_IDS), None):
-            raise InvalidInputError(f"{subject} has {total_id!r}. Remove the rows of a summary, {advice}")
+        # Such a row's code may be unused, so that its value refuses nothing.
+        words = TOTAL_ROW_IDS | {name.lower() for name in self._unread_names if name and not name.isdecimal()}
+        if word := next((row_id for row_id in row_ids if row_id.lower() in words), None):
+            raise InvalidInputError(
+                f"{subject} has {word!r}. Remove a summary or a repeated header, {advice}"
+            )
         ids_by_visible_text: dict[str, str] = {}
         for row_id in row_ids:
             if (text := remove_invisible_characters(row_id).strip()) == row_id:
