@@ -8,7 +8,7 @@ and it measured every timeout on its own clock, which a restart reset and an out
 ## Rule
 
 The cluster keeps the clocks in the controller's record, and `FleetClocks.advance` is the one function that moves them. A worker's clock runs only between reports at most 15 s apart,
-while a leader answers and a shard serves some worker. It stays at 0 while several workers that had connected, and over a fifth, are unusable. Then an outage clock runs instead, up to the join timeout.
+while a leader answers and a shard serves some worker. Its limit is 30 s, but the join timeout within 30 s of an outage: a time that was not observed, or in which several workers that had connected, and over a fifth, were unusable.
 
 ## Options
 
@@ -20,7 +20,10 @@ All were judged by reading, and the last by `test_lags_outages_and_restarts_stop
 | The controller sends its clocks with each lease renewal | Rejected. Two controllers that take over from each other every 4 s never renew. |
 | The time at which each worker became unusable | Rejected. It includes an outage that cut off the controller too. |
 | A mass outage only raises the timeout | Rejected. Once fewer than a fifth are left to reconnect, their clocks have long passed 30 s. |
+| An outage resets the workers' clocks, and has its own | Built first. A tester showed that one worker which restarts every 20 s then reset both, so a dead machine stayed (`restarting_worker_shields_dead_machine`). |
 | **Accumulated durations, in the cluster** | Chosen. |
+
+The seeded test of random faults then drew an older bug: after two restarts, a name was launched while the first controller's command for it still ran. Such a name now stays occupied until a listing from after the command's timeout.
 
 ## Cost
 

@@ -26,6 +26,13 @@ That covers a renewal of 30 days that the cluster did not see fetched.
 The first version bound only the points of provisioners' names, so that a restored record could not lock an enrolled worker out. A tester then restored the cluster directory, and got a second point from the registry alone.
 The rule now covers all names. Records from a backup are marked, and bind nothing: a backup holds no sharing, so no old point matters.
 
+## Two finds of the fix's tester, a model
+
+- `restore_revokes_new_clusters_workers`, a regression: another authority's restored cutoffs refused this cluster's keys of the same names. A restore now keeps only a cutoff whose serial this authority derives. The registry repeats its own.
+- `token_leaves_enrolled_key_valid`: a token from the API left an enrolled key valid that had not connected. Its time of issue is now a cutoff too, and a refused key gets no renewal.
+
+Their tests are in `tests/deploy/test_worker_names.py`.
+
 ## Cost
 
 Each new name sends one view to every shard, as each revocation does. The view has one more entry for each name of the last 60 days.

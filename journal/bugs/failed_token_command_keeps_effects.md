@@ -6,6 +6,6 @@
 
 **Cause.** It committed one token at a time, and checked each name only then.
 
-**Fix.** It checks all names first, and revokes its tokens after a failure. A key that one of them has replaced stays revoked.
+**Fix.** It checks all names first, and prints the tokens that precede a failure. The first fix revoked them instead, which left a replaced worker without any (`token_over_limit_revokes_running_worker`, found by a tester of the fix, a model).
 
-**Test.** `test_failed_token_command_revokes_no_worker_and_uses_up_no_limit` in `tests/deploy/test_provisioner.py`.
+**Test.** `test_failed_token_command_loses_no_token` in `tests/deploy/test_provisioner.py`.

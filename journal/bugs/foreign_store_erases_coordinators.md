@@ -8,7 +8,12 @@ One start with another cluster's data directory lowered T from 3 to 1 for good.
 **Cause.** A store did not name its owner. So its erasure orders, which go by name, and the dates of its policy counted as this cluster's.
 
 **Fix.** A store records its authority, and a coordinator of another exits before it writes or obeys anything. Scoping each record to an authority was rejected: the visitor would still register there, and merge exclusions both ways.
-A store of 0.4.0 is claimed only by a coordinator whose file holds its dated policy record, so that a visitor does not lock the owner out.
+A store of 0.4.0 is claimed only by a coordinator whose file shares a writer or the dated policy record with it. One whose file shares neither exits, if the store has a writer.
+
+**A regression of the first version** (`visitor_claims_upgraded_store`, found by a tester of the fix, a model). A visitor saved the unowned store's policy record, claimed the store at its second start, and locked the owner out for good.
+A file now records that its store had no owner, and then proves nothing.
+
+**Limit.** Until its owner has started once, a store of 0.4.0 cannot refuse a coordinator that has never run, nor any if the store has had no change of access.
 
 The cluster's own store can be the wrong one too. So an erasure is also refused while the disk preserves a chunk, and if a finished erasure of that name did not revoke this certificate.
 

@@ -33,7 +33,7 @@ class World:
         self.clocks, self.serials, self.connected_names = FleetClocks(), Counter(), set()
         self.compile_s, self.offline_names, self.can_report = 0, set(), True
         """A worker uses its token `compile_s` before it connects. An offline one is healthy, but cut off."""
-        self.stops = []
+        self.stops, self.token_times = [], {}
 
     @property
     def usable_names(self):
@@ -57,6 +57,7 @@ class World:
                     self.joined_names.discard(action.name)
                     self.connected_names.discard(action.name)
                     self.serials[action.name] += 1
+                    self.token_times[action.name] = self.now
                 else:
                     self.stops.append(action)
                 self.keys[action.name] = isinstance(action, Launch)
@@ -104,6 +105,7 @@ class World:
                 name in usable_names,
                 name in self.connected_names,
                 self.clocks.unusable_s.get(serials.get(name), 0),
+                self.now - self.token_times[name],
             )
             for name, has_key in self.keys.items()
         ]
@@ -118,7 +120,7 @@ class World:
             is_settled=self.is_settled,
             min_worker_count=3,
             idle_s=self.clocks.idle_s,
-            outage_s=self.clocks.outage_s,
+            outage_age_s=self.clocks.outage_age_s,
             **demand,
         )
 
@@ -363,3 +365,14 @@ def test_released_name_that_is_no_longer_reserved_is_left_alone():
     world.restart_controller()
     world.advance(100)
     assert world.terminations == dict.fromkeys("abc", 1)
+
+
+def test_restarting_worker_neither_shields_a_dead_machine_nor_shares_its_fate():
+    world = start_world(4)
+    world.machines["w-0"] = math.inf
+    for _ in range(8):
+        world.offline_names = {"w-1"}
+        world.advance(3)
+        world.offline_names = set()
+        world.advance(17)
+    assert world.terminations == {"w-0": 1}

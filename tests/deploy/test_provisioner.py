@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import shutil
 import time
 from collections import Counter
@@ -267,10 +268,11 @@ def test_controller_exits_when_its_credential_is_refused(cluster, run_cli, start
     assert controller.wait(120) == 1
 
 
-def test_failed_token_command_revokes_no_worker_and_uses_up_no_limit(cluster, run_cli):
+def test_failed_token_command_loses_no_token(cluster, run_cli):
     options = "--profile", enroll_provisioner(run_cli, cluster, 3)
     join_machine(run_cli("worker", "token", "running", *options).stdout.strip(), "running")
     run_cli("worker", "token", "running", "node/2", *options, exit_code=1)
     assert is_key_accepted(cluster, "running")
-    run_cli("worker", "token", "--count", 3, *options, exit_code=1)
-    assert len(run_cli("worker", "token", "--count", 2, *options).stdout.split()) == 2
+    assert len(run_cli("worker", "token", "--count", 3, *options, exit_code=1).stdout.split()) == 2
+    [item] = json.loads(run_cli("worker", "token", "running", "new", "--json", *options, exit_code=1).stdout)
+    assert join_machine(item["token"], "replacement").name == "running"

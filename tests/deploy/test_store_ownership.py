@@ -5,6 +5,7 @@ import sqlite3
 
 import pytest
 
+from privmm import Client
 from tests.cluster.support import check_result, start_cluster
 from tests.deploy.test_rollback import start_nodes, stop_nodes
 
@@ -18,6 +19,12 @@ def read_entries(node):
         return connection.execute("SELECT * FROM entries").fetchall()
 
 
+def remove_owner(node):
+    path = node.config.data_directory / "metadata.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+        assert connection.execute("DELETE FROM entries WHERE key LIKE 'authority/%'").rowcount == 1
+
+
 @pytest.mark.parametrize("is_from_earlier_release", [False, True])
 def test_coordinator_exits_on_the_store_of_another_cluster(start_cli, is_from_earlier_release):
     with start_cluster(0, 3) as strict, start_cluster(3, 1) as weak:
@@ -26,12 +33,7 @@ def test_coordinator_exits_on_the_store_of_another_cluster(start_cli, is_from_ea
         weak.connect().set_policy(max_holder_ratio=1.1)
         stop_nodes([visitor, owner])
         if is_from_earlier_release:
-            path = owner.config.data_directory / "metadata.sqlite"
-            with contextlib.closing(sqlite3.connect(path)) as connection, connection:
-                assert connection.execute("DELETE FROM entries WHERE key LIKE 'authority/%'").rowcount == 1
-            start_nodes(weak, [owner])
-            weak.connect().get_policy()
-            stop_nodes([owner])
+            remove_owner(owner)
         files, entries = read_files(visitor.config.credential_directory), read_entries(owner)
         arguments = "--config", visitor.directory, "--data-directory", owner.config.data_directory
         assert start_cli("coordinator", "run", *arguments).wait(120) == 1
@@ -42,3 +44,22 @@ def test_coordinator_exits_on_the_store_of_another_cluster(start_cli, is_from_ea
         assert strict.connect().get_policy().collusion_threshold == 3
         assert weak.connect().get_policy().collusion_threshold == 1
         check_result(weak.connect().submit(matrix, matrix), [[49]])
+
+
+def test_visitor_does_not_claim_a_store_that_cannot_refuse_it(start_cli):
+    with start_cluster(0, 1) as other, start_cluster(0, 1) as own:
+        [visitor], [owner] = other.coordinators, own.coordinators
+        own.connect().upload([[7]], name="confirmed")
+        stop_nodes([visitor, owner])
+        remove_owner(owner)
+        for _ in range(2):
+            arguments = "--config", visitor.directory, "--data-directory", owner.config.data_directory
+            process = start_cli("coordinator", "run", *arguments)
+            with Client.from_file(other.profile_path, retry_timeout_s=120) as client:
+                client.list_workers()  # Returns once the coordinator has saved the store's state.
+            process.terminate()
+            process.wait(120)
+        start_nodes(own, [owner])
+        assert own.connect().get_matrix("confirmed").shape == (1, 1)
+        stop_nodes([owner])
+        assert "authority/cluster" in {row[0] for row in read_entries(owner)}

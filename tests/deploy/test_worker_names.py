@@ -1,6 +1,7 @@
 """A name's point, keys and exclusion follow one rule, whether the registry or the API has admitted it."""
 
 import json
+import time
 from pathlib import Path
 
 import pytest
@@ -172,3 +173,29 @@ def test_reconcile_keeps_a_token_that_is_created_while_it_runs(cluster, run_cli,
     plan = json.loads(run_cli("worker", "reconcile", "names", "--grace-s", 0, "--json").stdout)
     assert (plan["revoked"], plan["pending"]) == ([], ["replaced"])
     join_cluster(tokens[0], Path("successor"))
+
+
+def test_restore_applies_only_the_cutoffs_of_its_own_authority(cluster, run_cli, is_admitted):
+    enrolled = enroll_node(run_cli, cluster, "worker", "node")
+    with start_cluster(0, 1) as other:
+        create_offline_token(other, "node")
+        run_cli("credential", "revoke", "worker", "node", "-d", other.data_directory)
+        other.connect().create_backup("foreign")
+    cluster.connect().restore_backup("foreign")
+    assert is_admitted(enrolled)
+    save_images(cluster)
+    unknown = enroll_node(run_cli, cluster, "worker", "unknown")
+    cluster.connect().confirm_access()
+    provisioner.revoke_key(cluster.connect(), "unknown", issued_before=time.time())
+    cluster.connect().create_backup("own")
+    restore_images(cluster)
+    cluster.connect().restore_backup("own")
+    assert not is_admitted(unknown)
+
+
+def test_token_replaces_an_enrolled_key_that_has_not_connected(cluster, autoscaler, run_cli, is_admitted):
+    join_cluster(create_offline_token(cluster, "node"), Path("first"))
+    run_cli("credential", "revoke", "worker", "node")
+    enrolled = enroll_node(run_cli, cluster, "worker", "node")
+    provisioner.create_token(autoscaler, "node", 3600)
+    assert not is_admitted(enrolled)

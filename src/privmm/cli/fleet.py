@@ -44,20 +44,30 @@ def create_tokens(
     """Print a single-use join token for each worker, one a line. Give each to one machine only.
 
     A known name keeps its evaluation point and any exclusion, and its earlier keys and tokens are revoked.
-    With a provisioner's profile, the cluster signs the tokens.
+    With a provisioner's profile, the cluster signs the tokens, and a failure prints those before it.
     """
-    from privmm.deploy.provisioner import create_all_tokens
+    from privmm.deploy.credentials.authority import validate_name
+    from privmm.deploy.provisioner import create_token
 
     if names and count:
         raise click.UsageError("one name is one identity: omit NAMES to use --count")
     if not target.uses_api_for_tokens():
-        tokens = _create_registry_tokens(target, names, count or 1, lifetime_s)
-    elif len(set(names)) < len(names):
+        return _print_tokens(_create_registry_tokens(target, names, count or 1, lifetime_s), as_json)
+    if len(set(names)) < len(names):
         raise InvalidInputError("NAMES repeats a name, and a name has one token at a time")
-    else:
+    for name in names:
+        validate_name(name)
+    tokens: list[JoinToken] = []
+    try:
         with target.connect() as client:
-            names = names or tuple(f"worker-{secrets.token_hex(6)}" for _ in range(count or 1))
-            tokens = create_all_tokens(client, names, lifetime_s)
+            for name in names or (f"worker-{secrets.token_hex(6)}" for _ in range(count or 1)):
+                tokens.append(create_token(client, name, lifetime_s))
+    finally:  # Each token has already replaced its name's key, and counts toward the limit.
+        if tokens:
+            _print_tokens(tokens, as_json)
+
+
+def _print_tokens(tokens: "list[JoinToken]", as_json: bool) -> None:
     if as_json:
         print_json(
             [

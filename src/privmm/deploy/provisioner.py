@@ -1,14 +1,10 @@
 """Admits workers through the API, with a provisioner's or an operator's credential."""
 
-import contextlib
-from collections.abc import Sequence
-
 from cryptography import x509
 
 from privmm.client import Client
 from privmm.deploy.credentials.authority import validate_name
 from privmm.deploy.credentials.tokens import JoinToken
-from privmm.errors import PrivmmError
 from privmm.protocol.certificates import generate_key, serialize_public_key
 from privmm.protocol.identity import CA_FILE_NAME
 from privmm.protocol.provisioning_api import (
@@ -35,22 +31,6 @@ def create_token(client: Client, name: str, lifetime_s: float, controller_id: st
         access_versions=sorted(connection.transport.access_versions.load_versions()),
         issuer=x509.load_pem_x509_certificate(reply.issuer.encode()),
     )
-
-
-def create_all_tokens(client: Client, names: Sequence[str], lifetime_s: float) -> list[JoinToken]:
-    """After a failure nobody gets the tokens, so revoke them: they would count toward the limit."""
-    for name in names:
-        validate_name(name)
-    tokens: list[JoinToken] = []
-    try:
-        for name in names:
-            tokens.append(create_token(client, name, lifetime_s))
-    except BaseException:
-        with contextlib.suppress(PrivmmError):
-            for name in names[: len(tokens)]:
-                revoke_key(client, name)
-        raise
-    return tokens
 
 
 def list_keys(client: Client) -> list[ProvisionedKey]:

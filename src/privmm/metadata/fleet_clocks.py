@@ -14,9 +14,9 @@ class FleetClocks(msgspec.Struct, frozen=True, kw_only=True):
     idle_s: float | None = None
     """How long no job has been queued and no batch has run. None while there is work."""
     unusable_s: dict[str, float] = msgspec.field(default_factory=dict)
-    """By the serial of a live key: how long its worker has been seen unusable, outside any outage."""
-    outage_s: float | None = None
-    """How long several workers that had connected, and over a fifth of the fleet, have been unusable."""
+    """By the serial of a live key: how long its worker has been seen unusable."""
+    outage_age_s: float = 0.0
+    """The time since the fleet could not be observed, or several workers and over a fifth were lost."""
 
     def advance(
         self,
@@ -31,24 +31,19 @@ class FleetClocks(msgspec.Struct, frozen=True, kw_only=True):
         """Only time that reports cover counts. `lost_count` of the unusable workers had connected."""
         elapsed_s = max(0.0, now - self.reported_at)
         is_continuous = is_observable and elapsed_s <= MAX_REPORT_GAP_S
-        is_outage = is_observable and lost_count > max(1, _OUTAGE_FRACTION * key_count)
-
-        def add_time(duration_s: float | None, is_running: bool) -> float:
-            return (
-                duration_s + min(elapsed_s, MAX_REPORT_GAP_S)
-                if is_running and duration_s is not None
-                else 0.0
-            )
-
+        is_outage = not is_continuous or lost_count > max(1, _OUTAGE_FRACTION * key_count)
+        idle_s = 0.0 if self.idle_s is None else self.idle_s + min(elapsed_s, MAX_REPORT_GAP_S)
         return FleetClocks(
             reported_at=now,
-            idle_s=add_time(self.idle_s, True) if is_idle else None,
+            idle_s=idle_s if is_idle else None,
             unusable_s={
-                serial: add_time(self.unusable_s.get(serial), is_continuous and not is_outage)
+                serial: self.unusable_s[serial] + elapsed_s * is_continuous
+                if serial in self.unusable_s
+                else 0.0
                 for serial in unusable_serials
             },
-            outage_s=add_time(self.outage_s, is_continuous) if is_outage else None,
+            outage_age_s=0.0 if is_outage else self.outage_age_s + elapsed_s,
         )
 
     def list_running(self) -> tuple[bool, bool, set[str]]:
-        return self.idle_s is not None, self.outage_s is not None, set(self.unusable_s)
+        return self.idle_s is not None, self.outage_age_s > 0, set(self.unusable_s)

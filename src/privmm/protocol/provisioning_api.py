@@ -71,6 +71,7 @@ class ManagedWorker(Reply, frozen=True):
     is_usable: bool
     has_connected: bool = False
     unusable_s: float = 0.0
+    token_age_s: float = 0.0
 
 
 class FleetView(Reply, frozen=True, kw_only=True):
@@ -86,7 +87,7 @@ class FleetView(Reply, frozen=True, kw_only=True):
     is_settled: bool
     """False in a failover, and while no shard serves any worker. Running workers then seem unusable."""
     idle_s: float | None = None
-    outage_s: float | None = None
+    outage_age_s: float = 0.0
     """These, and each worker's `unusable_s`, are those of `FleetClocks`."""
     job_count: int
     """Queued and running."""

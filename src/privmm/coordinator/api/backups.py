@@ -12,6 +12,7 @@ from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.history import merge_history
 from privmm.coordinator.control.access.policy import combine_policies, store_policy_record
 from privmm.coordinator.control.access.state_file import add_provisioned_worker, store_exclusions
+from privmm.coordinator.control.access.worker_keys import create_cutoff
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import (
     POLICY_NAME,
@@ -33,7 +34,13 @@ from privmm.metadata.fleet_records import ProvisionedWorkerRecord
 from privmm.metadata.records import ExclusionRecord, JobRecord, RevocationRecord, WorkerRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.identity import derive_name_serial, load_issuer_name
-from privmm.protocol.operations_api import HOLD_LIFETIME_S, BackupEntry, RestoreEntries, RestoreRequest
+from privmm.protocol.operations_api import (
+    HOLD_LIFETIME_S,
+    BackupEntry,
+    RestoreEntries,
+    RestoreRequest,
+    Revocation,
+)
 from privmm.protocol.revocation_checks import COORDINATOR_ROLES
 
 _NOT_EMPTY_MESSAGE = "the cluster holds matrices or jobs: restore into an empty cluster"
@@ -166,11 +173,10 @@ async def restore_records(call: Call, backup_id: str, body: RestoreEntries) -> N
             elif isinstance(record, WorkerRecord):
                 if transaction.get(WorkerRecord, name) is None:  # The backup's may be of another authority.
                     transaction.put(name, msgspec.structs.replace(record, is_restored=True))
-            elif isinstance(record, RevokedIdentityRecord) and record.revocation.role in COORDINATOR_ROLES:
-                # In this cluster the name may be a valid member's, which a cold start must wait for.
+            elif isinstance(record, RevokedIdentityRecord):
                 if transaction.get(RevokedIdentityRecord, name) is None:
-                    unnamed = msgspec.structs.replace(record.revocation, name="")
-                    transaction.put(name, RevokedIdentityRecord(revocation=unnamed))
+                    revocation = _limit_revocation(record.revocation, authority_name)
+                    transaction.put(name, RevokedIdentityRecord(revocation=revocation))
             elif not isinstance(record, ExclusionRecord | ReinstatementRecord):
                 # Also over an equal record: the new revision stops a deletion that is in flight.
                 transaction.put(name, record)
@@ -181,6 +187,17 @@ async def restore_records(call: Call, backup_id: str, body: RestoreEntries) -> N
         [record for record in records.values() if isinstance(record, ExclusionRecord)],
         [name for (_, name), record in records.items() if isinstance(record, ReinstatementRecord)],
     )
+
+
+def _limit_revocation(item: Revocation, authority_name: str) -> Revocation:
+    """The name may be that of a valid etcd member or worker here, if the backup is of another authority.
+
+    The registry repeats its own cutoffs.
+    """
+    if item.role in COORDINATOR_ROLES:
+        return msgspec.structs.replace(item, name="")
+    is_own = item.serial == create_cutoff(authority_name, item.name, item.tokens_before).serial
+    return item if is_own else msgspec.structs.replace(item, tokens_before=0.0)
 
 
 def _merge_policy(transaction: Transaction, restored: PolicyRecord, actor: str) -> None:

@@ -150,6 +150,8 @@ async def fetch_renewal(call: Call, body: CertificateRequest) -> CertificateRepl
         record = transaction.get(RenewalRecord, worker.name)
         if record is None or record.expires_at <= worker.expires_at:
             return CertificateReply(None)
+        if 0 < worker.issued_at < get_issue_cutoffs(transaction.catalog).get(worker.name, 0):
+            return CertificateReply(None)
         if record.certified_until != record.expires_at:
             transaction.put(worker.name, replace(record, certified_until=record.expires_at))
         subject = create_subject("worker", worker.name, worker.point, qualifier=worker.issued_at)

@@ -19,6 +19,7 @@ from privmm.coordinator.control.access.worker_keys import (
     RENEWAL_BATCH_SIZE,
     add_renewals,
     choose_point,
+    create_cutoff,
     get_issue_cutoffs,
     is_possible_worker,
     list_counted_names,
@@ -32,9 +33,8 @@ from privmm.metadata.records import CoordinatorRecord, ExclusionRecord
 from privmm.metadata.transactions import ConflictError, Transaction, run_transaction
 from privmm.protocol.authorization import IDENTITY_KEY
 from privmm.protocol.certificates import PEM
-from privmm.protocol.enrollment_api import MAX_RENEWAL_S, WORKER_LIFETIME_S
-from privmm.protocol.identity import TOKEN_TITLE, create_subject
-from privmm.protocol.operations_api import Revocation
+from privmm.protocol.enrollment_api import WORKER_LIFETIME_S
+from privmm.protocol.identity import TOKEN_TITLE, create_subject, load_issuer_name
 from privmm.protocol.provisioning_api import (
     CONTROLLER_PATH,
     KEY_REVOCATIONS_PATH,
@@ -54,10 +54,6 @@ _CONTROLLER_LEASE_S = 60.0
 routes = RouteTable()
 
 
-def _derive_serial(content: bytes) -> str:
-    return f"{int.from_bytes(hashlib.sha256(content).digest()[:19]):x}"
-
-
 def _check_controller(call: Call, transaction: Transaction, controller_id: str) -> None:
     record = transaction.get(ControllerRecord, call.actor) if controller_id else None
     if record and record.controller_id != controller_id:
@@ -69,7 +65,7 @@ async def create_token(call: Call, body: TokenRequest) -> TokenReply:
     """Certify a single-use join token. A known name keeps its point and exclusion, and loses its keys."""
     caller, signer, catalog = call.request[IDENTITY_KEY], WorkerSigner(call, body), call.api.catalog
     # A retry finds its own record by this serial.
-    serial = _derive_serial(body.name.encode() + body.public_key)
+    serial = f"{int.from_bytes(hashlib.sha256(body.name.encode() + body.public_key).digest()[:19]):x}"
 
     def build(transaction: Transaction) -> ProvisionedWorkerRecord:
         old, now = transaction.get(ProvisionedWorkerRecord, body.name), time.time()
@@ -116,22 +112,22 @@ async def create_token(call: Call, body: TokenRequest) -> TokenReply:
 async def revoke_worker_key(call: Call, body: KeyRevocationRequest) -> str:
     """Revoke the key or token of a name that a provisioner has admitted, and return its serial."""
     is_operator = call.request[IDENTITY_KEY].client_role != "provisioner"
-    cutoff = body.issued_before if is_operator else 0.0
-    cutoff_serial = _derive_serial(f"{body.name}/{cutoff!r}".encode())
+    authority_name = load_issuer_name(call.api.context.config.credential_directory)
+    cutoff = create_cutoff(authority_name, body.name, body.issued_before)
+    has_cutoff = is_operator and body.issued_before > 0
 
     def build(transaction: Transaction) -> str:
         _check_controller(call, transaction, body.controller_id)
         record = transaction.get(ProvisionedWorkerRecord, body.name)
         is_permitted = record is not None and (is_operator or record.provisioner == call.actor)
-        if not (is_permitted or (cutoff and is_possible_worker(transaction.catalog, body.name))):
+        if not (is_permitted or (has_cutoff and is_possible_worker(transaction.catalog, body.name))):
             raise NotFoundError(f"{body.name!r} has no token from {call.actor}")
         revoke_keys(transaction, body.name, call.actor)
-        if cutoff:
-            revocation = Revocation(cutoff_serial, "worker", body.name, cutoff + 2 * MAX_RENEWAL_S, cutoff)
-            add_revocations([revocation], call.actor, transaction)
+        if has_cutoff:
+            add_revocations([cutoff], call.actor, transaction)
         if is_operator and record and record.certified_until:
             transaction.put(body.name, record.update(certified_until=0.0))
-        return record.serial if record else cutoff_serial
+        return record.serial if record else cutoff.serial
 
     return await call.commit_access_change(build)
 
@@ -237,6 +233,7 @@ async def report_controller(call: Call, body: ControllerReport) -> FleetView:
                 name in usable_names,
                 item.serial in connected_serials,
                 clocks.unusable_s.get(item.serial, 0.0),
+                now - item.issued_at,
             )
             for name, item in managed.items()
         ],
@@ -246,7 +243,7 @@ async def report_controller(call: Call, body: ControllerReport) -> FleetView:
         max_new_name_count=int(min(limit - len(counted_names), body.max_worker_count)),
         is_settled=is_settled,
         idle_s=clocks.idle_s,
-        outage_s=clocks.outage_s,
+        outage_age_s=clocks.outage_age_s,
         job_count=job_count,
         min_worker_count=2 * status.collusion_threshold + 1,
         recovery_threshold=max((plan.layout.code.recovery_threshold for plan in plans if plan), default=0),

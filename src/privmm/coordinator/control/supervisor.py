@@ -183,7 +183,9 @@ class Supervisor:
             sent_names = view.revoked_serials if record_type is RevocationRecord else view.excluded_workers
             return (name in sent_names) != (record is not None)
         if record_type in (WorkerRecord, ProvisionedWorkerRecord):
-            return view.assigned_points.get(name) != get_point(self._catalog, name)
+            issued_at = record.issued_at if isinstance(record, ProvisionedWorkerRecord) else 0
+            has_other_point = view.assigned_points.get(name) != get_point(self._catalog, name)
+            return has_other_point or issued_at > view.issue_cutoffs.get(name, 0)
         if isinstance(record, RevokedIdentityRecord):
             return record.revocation.tokens_before > view.issue_cutoffs.get(record.revocation.name, 0)
         return record_type in (CoordinatorRecord, RestoreRecord, PolicyRecord)

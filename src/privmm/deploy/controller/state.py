@@ -118,7 +118,7 @@ class FleetState:
         occupied_names = changing_names | {
             name
             for name, worker in workers.items()
-            if worker.has_live_key or name in self._listed_names or not self._is_listing_current(name)
+            if worker.has_live_key or name in self._listed_names or self._may_be_unlisted(worker, now)
         }
         self.needs_listing = self._listed_at == -math.inf or any(
             name not in workers or not workers[name].is_usable for name in occupied_names
@@ -140,6 +140,14 @@ class FleetState:
         settings, name = self._settings, worker.name
         is_reserved = name in settings.names or name.startswith(f"{settings.name_prefix}-")
         return is_reserved or worker.has_live_key or self._machines[name].is_stopping
+
+    def _may_be_unlisted(self, worker: ManagedWorker, now: float) -> bool:
+        """An earlier controller's launch command may have outlasted both its process and the listing."""
+        command_ended_at = now - worker.token_age_s + self._settings.command_timeout_s
+        is_launch_pending = (
+            not self._machines[worker.name].has_existed and self._listed_at <= command_ended_at
+        )
+        return is_launch_pending or not self._is_listing_current(worker.name)
 
     def _is_listing_current(self, name: str) -> bool:
         return self._listed_at > self._machines[name].action_ended_at
@@ -166,8 +174,8 @@ class FleetState:
             return "gone"
         if worker.has_connected:
             outage_timeout_s = max(OFFLINE_TIMEOUT_S, self._settings.join_timeout_s or _FIRST_JOIN_TIMEOUT_S)
-            is_overdue = worker.unusable_s >= OFFLINE_TIMEOUT_S or (view.outage_s or 0) >= outage_timeout_s
-            return "offline" if is_overdue else None
+            timeout_s = OFFLINE_TIMEOUT_S if view.outage_age_s >= OFFLINE_TIMEOUT_S else outage_timeout_s
+            return "offline" if worker.unusable_s >= timeout_s else None
         timeout_s = self._get_join_timeout_s(machine)
         if not machine.has_existed:  # An earlier controller's launch command may still run.
             timeout_s = max(timeout_s, self._settings.command_timeout_s)

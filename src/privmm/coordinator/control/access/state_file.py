@@ -28,6 +28,7 @@ from privmm.metadata.access_records import (
     POLICY_NAME,
     AccessHistoryRecord,
     AdmissionRecord,
+    AuthorityRecord,
     ErasureRecord,
     JoinRecord,
     PolicyRecord,
@@ -200,7 +201,11 @@ class AccessStateWriter:
             names = sorted(list_coordinator_names(self._catalog)) or self._state.coordinator_names
             merged = _keep_missing_entries(get_access_state(self._catalog), self._state)
             self._state = replace(merged, coordinator_names=names)
-            state = replace(self._state, admitted_policy=self._config.policy)
+            state = replace(
+                self._state,
+                admitted_policy=self._config.policy,
+                is_store_unowned=not self._catalog.get_all(AuthorityRecord),
+            )
             try:
                 await asyncio.to_thread(self._write_files, state)
             except OSError as error:
@@ -221,6 +226,7 @@ class AccessStateWriter:
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
         if record_type in (
             *SAVED_TYPES,
+            AuthorityRecord,
             JoinRecord,
             ProvisionedWorkerRecord,
             AccessHistoryRecord,

@@ -15,6 +15,7 @@ from privmm.metadata.records import ExclusionRecord, RevocationRecord, WorkerRec
 from privmm.metadata.store import MAX_TRANSACTION_OPERATIONS
 from privmm.metadata.transactions import Transaction
 from privmm.protocol.enrollment_api import MAX_RENEWAL_S
+from privmm.protocol.identity import derive_name_serial
 from privmm.protocol.operations_api import Revocation
 
 RENEWAL_BATCH_SIZE = MAX_TRANSACTION_OPERATIONS // 2 - 3
@@ -57,11 +58,17 @@ def is_possible_worker(catalog: Catalog, name: str) -> bool:
 
 def get_issue_cutoffs(catalog: Catalog) -> dict[str, float]:
     """Return by name the time before which every token and key of that worker is revoked."""
-    cutoffs: dict[str, float] = {}
+    cutoffs = {name: record.issued_at for name, record in catalog.get_all(ProvisionedWorkerRecord).items()}
     for record in catalog.get_all(RevokedIdentityRecord).values():
         if (item := record.revocation).tokens_before > cutoffs.get(item.name, 0):
             cutoffs[item.name] = item.tokens_before
     return cutoffs
+
+
+def create_cutoff(authority_name: str, name: str, issued_before: float) -> Revocation:
+    """Revoke the keys of `name` by their time of issue. The serial shows which authority's they are."""
+    serial = derive_name_serial(authority_name, "worker", f"{name}/{issued_before!r}")
+    return Revocation(serial, "worker", name, issued_before + 2 * MAX_RENEWAL_S, issued_before)
 
 
 def list_counted_names(catalog: Catalog, provisioner: str) -> set[str]:
