@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import itertools
+import os
 import random
 import re
 import shutil
@@ -17,7 +19,6 @@ from privmm.deploy.etcd import process
 from privmm.deploy.etcd.directory import DATABASE_PATH
 from privmm.deploy.etcd.log import read_log
 from privmm.deploy.etcd.recovery import force_recovery
-from privmm.errors import InvalidInputError
 from privmm.metadata.checksums import encode_record
 from privmm.metadata.etcd.gateway import EtcdError, RangeReply, Reply
 from privmm.metadata.records import RevocationRecord
@@ -71,6 +72,7 @@ async def save_disks(cluster):
             urls[0], "kv/compaction", {"revision": await store.get_revision(), "physical": True}
         )
         await write_records(store, records, range(20, 40))
+        await post_request(urls[0], "kv/put", {"key": b"data/unconditional"})  # A second replay repeats it.
         for url in urls:
             await cluster.gateway.post(url, "kv/range", {"key": b"x"}, RangeReply, TIMEOUT_S)
             await post_request(url, "maintenance/hash", {})  # It commits the database.
@@ -144,20 +146,30 @@ def flip_record_bit(path, generator):
     (path / DATABASE_PATH).write_bytes(content)
 
 
+def find_log_entry(path, record_index):
+    """Return the file and offset of the entry that writes a record. The databases hold the first 40."""
+    log_path = read_log(path).last_file
+    return log_path, log_path.read_bytes().index(b"revocations/%d\x12" % record_index)
+
+
 def flip_log_bit(path, generator):
-    log = read_log(path)
-    with log.last_file.open("r+b") as file:
-        offset = file.seek(log.end_offset - generator.randrange(1, 20_000))
+    log_path, offset = find_log_entry(path, generator.randrange(60))
+    with log_path.open("r+b") as file:
+        offset = file.seek(offset + generator.randrange(-100, 100))
         value = file.read(1)[0]
         file.seek(offset)
         file.write(bytes([value ^ 1 << generator.randrange(8)]))
 
 
-def zero_log_sector(path, generator):
-    log = read_log(path)
-    with log.last_file.open("r+b") as file:
-        file.seek((log.end_offset // SECTOR_BYTES - generator.randrange(30, 60)) * SECTOR_BYTES)
+def zero_log_sector(path, generator, record_indexes=range(20, 35)):
+    log_path, offset = find_log_entry(path, generator.choice(record_indexes))
+    with log_path.open("r+b") as file:
+        file.seek(offset - offset % SECTOR_BYTES)
         file.write(bytes(SECTOR_BYTES))
+
+
+def zero_unapplied_log_sector(path, generator):
+    zero_log_sector(path, generator, range(54, 58))
 
 
 DAMAGES = [
@@ -209,19 +221,43 @@ async def test_one_damaged_member_loses_no_write(saved_cluster, damage):
         await check_records(cluster, tasks, records)
 
 
-@pytest.mark.parametrize("damage", [raise_applied_index, flip_record_bit, zero_log_sector])
-async def test_damaged_member_and_lost_disk_lose_no_write(saved_cluster, damage, caplog):
+def is_awaited(node, caplog):
+    """Return whether a check has found damage, and the election has then reported `node` as missing."""
+    records = itertools.dropwhile(lambda record: record.message != "etcd_database_damaged", caplog.records)
+    return any(getattr(record, "missing_members", None) == [node.name] for record in records)
+
+
+async def test_damaged_member_and_lost_disk_lose_no_write_of_an_equal_log(saved_cluster, caplog):
     cluster, records = saved_cluster
     (damaged, intact, wiped), paths = restore_disks(cluster)
-    damage(paths[damaged], random.Random(damage.__name__))
+    raise_applied_index(paths[damaged], random.Random(0))
     wiped.wipe_disk()
-
-    def has_stopped():
-        return any(getattr(record, "missing_members", None) == [damaged.name] for record in caplog.records)
-
     async with start_members(cluster) as tasks:
-        await wait_until_async(lambda: has_stopped() or all(task.done() for task in tasks))
-        if has_stopped():
-            with contextlib.suppress(InvalidInputError):  # A slow start has found its quorum after all.
-                await asyncio.to_thread(force_recovery, intact.config)
+        await wait_until_async(lambda: is_awaited(damaged, caplog) or all(task.done() for task in tasks))
+        if is_awaited(damaged, caplog) and not all(task.done() for task in tasks):
+            await asyncio.to_thread(force_recovery, intact.config)
         await check_records(cluster, tasks, records)
+
+
+TORN_WRITE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an interrupted write looks the same"
+)
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [raise_applied_index, zero_log_sector, pytest.param(zero_unapplied_log_sector, marks=TORN_WRITE)],
+)
+async def test_start_waits_if_only_a_damaged_member_holds_the_last_writes(saved_cluster, damage, caplog):
+    """K103 and K5. The other holder has lost its disk."""
+    cluster, records = saved_cluster
+    (damaged, lagging, wiped), paths = restore_disks(cluster)
+    damage(paths[damaged], random.Random(damage.__name__))
+    os.truncate(*find_log_entry(paths[lagging], 50))
+    wiped.wipe_disk()
+    async with start_members(cluster) as tasks:
+        await wait_until_async(lambda: is_awaited(damaged, caplog) or any(task.done() for task in tasks))
+        assert is_awaited(damaged, caplog)
+        await asyncio.to_thread(force_recovery, lagging.config)
+        await check_records(cluster, tasks, dict(list(records.items())[:40]))
+        await wait_until_async(lambda: list(damaged.config.data_directory.glob("etcd/foreign-*")))

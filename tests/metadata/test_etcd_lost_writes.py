@@ -129,6 +129,26 @@ async def test_refused_write_that_one_member_applied_stops_no_coordinator(cluste
     assert await store.transact({"data/a": 0}, [Write("data/a", b"x")])
 
 
+@pytest.mark.xfail(strict=True, raises=ClusterUnavailableError, reason="only the writer knows its outcome")
+async def test_refused_write_whose_writer_has_stopped_stops_no_coordinator(cluster):
+    """K95."""
+    revision = await cluster.flip_revision()
+    async with open_external_store(cluster.members[1]) as store:
+        assert await store.transact({FLIPPED_KEY: revision ^ 1}, [Write("data/a", b"")]) is None
+    assert await count_holders(cluster, "data/a") == [1, 0, 0]
+    await cluster.open_catalog()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one member may have lost the record instead")
+async def test_deletion_that_two_members_lack_is_not_undone(cluster):
+    """K21. Once it is compacted, a hidden deletion leaves the same records as this refused one."""
+    revision = await cluster.flip_revision()
+    await cluster.apply_conditionally(revision ^ 1, {"request_delete_range": {"key": FLIPPED_KEY.encode()}})
+    if await count_holders(cluster, FLIPPED_KEY) != [0, 1, 1]:
+        pytest.fail("the members do not differ")
+    assert FLIPPED_KEY not in {entry.key for entry in (await (await cluster.open_store()).read_all())[0]}
+
+
 async def test_flipped_key_on_one_member_stops_no_coordinator(cluster):
     async with open_external_store(cluster.damaged) as store:
         await store.transact({}, [Write("data/filler", bytes(2000))])

@@ -148,10 +148,11 @@ async def test_write_of_a_second_cluster_at_a_known_url_stops_no_coordinator(tmp
         async with open_external_store(other) as store:
             await write_key(store, "data/other")
         async with open_external_store(live) as store:
+            acknowledged = {"data/kept": await write_key(store, "data/kept")}
             store._router._initial_urls.append(other.url)
             store._router._local_url = other.url
             await store._router.restore_local_route()
-            await assert_stored(store, {"data/kept": await write_key(store, "data/kept")})
+            await assert_stored(store, acknowledged)
 
 
 async def test_writes_that_a_recovery_gave_up_can_be_brought_back(cluster):

@@ -3,6 +3,7 @@
 data-<random>/        one etcd data directory for each join; the last is kept until the next has caught up
 data-<random>/voter   present once that member was promoted
 data-<random>/corrupt present once a record of that member's database has failed its checksum
+data-<random>/damaged present once that database has failed the check of a cold start
 foreign-<random>/     a replaced data directory that may hold lost writes, which only an operator deletes
 foreign-previous/     the last replaced data directory that was older than the store's history
 replay-<random>/      a temporary copy of a data directory
@@ -268,6 +269,9 @@ class MemberDirectory:
 
     def mark_corrupt(self, data_directory: Path) -> None:
         _write_durably(data_directory / "corrupt", b"")
+
+    def mark_damaged(self, data_directory: Path) -> None:
+        _write_durably(data_directory / "damaged", b"")
 
     def request_forced_recovery(self, reachable_names: Set[str]) -> None:
         request = RecoveryRequest(time.time(), self._name, frozenset(reachable_names))

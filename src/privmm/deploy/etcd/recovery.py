@@ -311,6 +311,8 @@ class StartElection:
             logger.error("etcd_database_damaged", extra={"error": f"{error}; {_DAMAGE_ADVICE}"})
             self._state = replace(self._state, is_damaged=True)
             self._is_log_truncated = isinstance(error, TruncatedLogError)
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(self._directory.mark_damaged, path)
             raise
 
     async def _serve_digest(self, request: web.Request) -> web.Response:

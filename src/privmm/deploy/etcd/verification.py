@@ -57,7 +57,7 @@ async def compare_directory(
     gateway: EtcdGateway, voter_url: str, data_directory: Path, log: LogSummary | None
 ) -> Inclusion:
     """Return what a majority of the voters at `voter_url` holds of `data_directory`, after its replay."""
-    if log is None:
+    if log is None or (data_directory / "damaged").exists():  # Its replay may skip writes.
         return Inclusion.UNKNOWN
     if log.is_voter is False:  # The log ends with this member's removal, at which etcd exits.
         return Inclusion.RECORDS
