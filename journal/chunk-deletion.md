@@ -74,6 +74,8 @@ Past etcd's quota, a transaction with a put is refused, so jobs and uploads no l
 
 - If two holders do not save their checkpoint within 1 s, the reply is sent anyway. A loss then needs both to crash before they save it, and a rollback to between that upload's chunks and its commit.
 - Chunks of an owner that the store never knew, and that no client aborts, are preserved and reported.
+- An operator who aborts the ID of a matrix whose record is hidden records its deletion. No listing shows that ID, and no client aborts a confirmed upload.
+- A retiring coordinator that is down holds back no deletion. After 20,000 more, it preserves those files if it returns.
 - [A hidden result of an unfinished job](bugs/hidden_result_of_unfinished_job.md) loses its chunk at the next plan.
 - A coordinator whose store's own disk is not mounted starts an empty store, which looks exactly like a first start. What it confirms stays beneath the mount point.
 

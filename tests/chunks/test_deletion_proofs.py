@@ -15,6 +15,7 @@ from privmm.chunks.owners import get_owner_index
 from privmm.chunks.store import IDENTITY_VARIABLE, ChunkStore
 from privmm.chunks.unlinking import FileState, Unlinker
 from privmm.coordinator.api import housekeeping
+from privmm.coordinator.control.membership.evacuation import Evacuator
 from privmm.errors import ClusterUnavailableError
 from privmm.metadata.deletion_records import DeletionRecord
 from privmm.metadata.records import (
@@ -215,6 +216,36 @@ async def test_deletion_that_a_read_only_disk_refuses_is_not_applied(cluster, mo
         assert not any(attempts)
     await wait_until_async(lambda: store.applied_revision)
     assert not list_owners(cluster)
+
+
+async def test_deletion_of_a_job_is_not_applied_while_its_results_remain(tmp_path, monkeypatch):
+    monkeypatch.setattr(collection, "MIN_RETAINED_OWNER_COUNT", 0)
+    monkeypatch.setattr(collection, "SWEEP_INTERVAL_S", 0)
+    async with ChunkCluster(tmp_path, 1) as cluster:
+        [node] = cluster.nodes
+        await write_product(cluster, "run")
+        await cluster.write_record(JobRecord, "job-run", None)
+        await node.catalog.synchronize()
+        collector = collection.Collector(node.context, node.preserver)
+        for is_applied in (False, True):
+            for _ in range(2):  # The first call sweeps.
+                await collector.delete_files()
+            assert bool(node.replicator.store.applied_revision) == (not node.list_files()) == is_applied
+            await collector.delete_records()
+
+
+async def test_start_deletes_temporary_state_and_an_evacuation_skips_released_files(tmp_path):
+    async with ChunkCluster(tmp_path, 2) as cluster:
+        node, peer = cluster.nodes
+        (path := node.chunk_directory / "state" / ".checkpoint.json.crashed").touch()
+        await node.stop()
+        await node.start(with_maintenance=False)
+        assert not path.exists()
+        [released], [other] = await write_chunks(cluster, "released"), await write_chunks(cluster, "other")
+        for chunk in (released, other):
+            (peer.chunk_directory / chunk.id).unlink()
+        await Evacuator(node.catalog, node.replicator, {released.id}).copy_files()
+        assert peer.list_files() == {other.id}
 
 
 async def test_abort_of_another_stores_upload_deletes_its_chunks_and_a_restore_does_not(cluster):

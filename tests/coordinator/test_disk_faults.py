@@ -164,7 +164,7 @@ def has_saved_checkpoint(cluster, node):
 
 
 async def restart_on_store(cluster, directory):
-    """Start the coordinator on the SQLite file in `directory`, and return once it has collected a file."""
+    """Start on the SQLite file in `directory`, and collect a file. Return what the start has preserved."""
     [node] = cluster.nodes
     await wait_until_async(lambda: has_saved_checkpoint(cluster, node))
     await node.stop()
@@ -175,9 +175,11 @@ async def restart_on_store(cluster, directory):
     cluster.catalog = Catalog(cluster.store)
     await cluster.catalog.start()
     await node.start(with_maintenance=False)
+    preserved_ids = set(node.preserver.chunk_ids)
     await write_obsolete_chunk(cluster, "orphan")
     node.start_maintenance()
     await wait_until_async(lambda: "orphan" not in list_owners(cluster))
+    return preserved_ids
 
 
 @pytest.mark.parametrize("store", ["empty", "old", "empty after an upgrade"])
@@ -194,7 +196,7 @@ async def test_start_on_another_store_deletes_no_chunk(tmp_path, store):
             node.preserver._write_files = lambda state, *_: setattr(node.preserver, "_saved", state)
             shutil.rmtree(node.chunk_directory / "state")
         for _ in range(2):
-            await restart_on_store(cluster, other_directory)
+            assert await restart_on_store(cluster, other_directory) == node.list_files()
             assert list_owners(cluster) == {"first", "m"}
             await cluster.write_record(MatrixRecord, "first", None)  # As the old store's expiry would.
         await restart_on_store(cluster, tmp_path)

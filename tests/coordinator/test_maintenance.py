@@ -387,6 +387,7 @@ async def test_stale_mirror_deletes_nothing_that_is_protected(tmp_path):
         is_watch_resumed.set()
         await deletion
         assert node.list_files() == {name for name in files if not name.startswith("orphan.")}
+        assert not node.preserver.chunk_ids
         await catalog.close()
 
 

@@ -78,7 +78,9 @@ class Collector:
         started_at = time.monotonic()
         if started_at < (self._earliest_sweep_at if self._is_sweep_requested else self._latest_sweep_at):
             return
-        self._is_sweep_requested, revision = False, self._deletion_revision
+        self._is_sweep_requested = False
+        has_results = any(map(self._has_discarded_results, self._unchecked_run_ids))  # Their files stay.
+        revision = self._swept_revision if has_results else self._deletion_revision
         file_ids = await store.list_chunks() | await store.list_quarantined_chunks()
         interval_s = max(MIN_SWEEP_INTERVAL_S, len(file_ids) * SWEEP_INTERVAL_PER_FILE_S)
         self._earliest_sweep_at = started_at + min(interval_s, SWEEP_INTERVAL_S)

@@ -159,6 +159,9 @@ class Preserver:
             logger.warning("unknown_chunks_preserved", extra=details)
 
     def _read_files(self) -> None:
+        for path in self._checkpoints_path.parent.glob(".*"):  # The temporary files of a crash.
+            with contextlib.suppress(OSError):
+                path.unlink()
         self._preserved.load_ids()
         self._unreferenced.load_ids()
         try:

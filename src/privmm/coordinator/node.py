@@ -79,7 +79,7 @@ async def serve_coordinator(
             preserver.save_checkpoint,
         )
         supervisor: Supervisor = Supervisor(context)
-        evacuator = Evacuator(catalog, chunks)
+        evacuator = Evacuator(catalog, chunks, preserver.released_ids)
         await run_until_stopped(
             asyncio.Event(),
             supervisor.run(),

@@ -15,7 +15,9 @@ _INTERVAL_S = 0.25
 
 
 class Evacuator:
-    def __init__(self, catalog: Catalog, chunks: ChunkReplicator) -> None:
+    def __init__(self, catalog: Catalog, chunks: ChunkReplicator, released_ids: set[str]) -> None:
+        """A peer would preserve a copy of one of `released_ids` as unknown."""
+        self._released_ids = released_ids
         self._catalog, self._chunks, self._index = catalog, chunks, get_chunk_index(catalog)
         self._copied_ids: set[str] = set()
 
@@ -30,7 +32,7 @@ class Evacuator:
 
         One copy is enough, since a commit or a repair finds it on any coordinator, and adds the second.
         """
-        chunk_ids = await self._chunks.store.list_chunks() - self._copied_ids
+        chunk_ids = await self._chunks.store.list_chunks() - self._copied_ids - self._released_ids
         await self._catalog.synchronize()
         await map_concurrently(self._copy_file, sorted(chunk_ids), FRAME_COUNT)
 
