@@ -182,14 +182,16 @@ class Mesh:
         self.directory.send_updates()
 
     def order_share(
-        self, recipients=None, dealers=None, slice_count=6, dealer_memory_bytes=1 << 24, is_forced=True
+        self, recipients=None, dealers=None, slice_count=6, dealer_memory_bytes=1 << 24, **options
     ):
         """By default, 12 dealers have 4 spares, which locate 2 wrong ones."""
         keys, dealer_keys = (
             [worker.key for worker in group or self.workers] for group in (recipients, dealers)
         )
-        fields = dealer_keys, slice_count, dealer_memory_bytes, is_forced
-        self.state.send_segment(SendSegment(Mock(run_id="run"), self.segment, keys, 1, 1e8, 5e8, *fields))
+        fields = dealer_keys, slice_count, dealer_memory_bytes
+        self.state.send_segment(
+            SendSegment(Mock(run_id="run"), self.segment, keys, 1, 1e8, 5e8, *fields, **options)
+        )
 
     def run_until(self, is_done, timeout_s=100):
         assert self.clock.run_until(is_done, timeout_s)

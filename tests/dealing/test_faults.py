@@ -1,5 +1,6 @@
 """Every recipient gets its tiles, whatever the dealers and the other recipients do."""
 
+import functools
 import itertools
 import math
 from unittest.mock import Mock
@@ -11,6 +12,7 @@ from privmm.coordinator.shard.send_window import SendWindow
 from privmm.planning.paths import count_slices
 from privmm.protocol import dealing_messages as messages
 from privmm.protocol.commands import CancelSegment
+from privmm.protocol.peer_messages import LEASE_S
 from privmm.scheduling.events import DealingTimedOut, PeerTrafficCounted
 from tests.dealing.mesh import MASK_COUNT, SHARD, Mesh
 
@@ -435,14 +437,61 @@ def test_silent_recipients_do_not_keep_the_memory_that_a_later_dealing_needs(
 @pytest.mark.parametrize(("recipient_count", "is_stopped"), [(4, False), (5, True), (20, True)])
 def test_only_an_honest_majority_of_late_recipients_stops_dealing(recipient_count, is_stopped):
     mesh = Mesh(20)
+    mesh.order_share(slice_count=14)
+    mesh.run_until_idle()
     silence_recipients(recipients := mesh.workers[:recipient_count])
+    started_at = mesh.clock.now
     mesh.order_share(recipients, slice_count=14, is_forced=False)
-    assert mesh.run_until_idle() < 2.2 and has_stopped_dealing(mesh) == is_stopped
+    assert mesh.run_until_idle() < started_at + 1.2 and has_stopped_dealing(mesh) == is_stopped
     mesh.check_tiles(recipients)
+
+
+@pytest.mark.parametrize("is_connecting", [False, True])
+def test_first_handshakes_get_more_time_than_a_fleet_that_reaches_no_peer(is_connecting):
+    mesh = Mesh()
+    for worker in mesh.workers:
+        worker.peer_latency_s = 2
+        for index in range(20 * is_connecting):
+            mesh.call_later(0.2 * index, functools.partial(worker.recipient.handle_first_connection, None))
+    mesh.order_share(is_forced=False)
+    assert mesh.run_until_idle() < (5.5 if is_connecting else 2.2)
+    assert has_stopped_dealing(mesh) == bool(list_direct_workers(mesh)) != is_connecting
+    mesh.check_tiles()
+
+
+def test_a_dealing_may_wait_behind_the_shares_of_other_shards():
+    mesh = Mesh()
+    mesh.order_share()
+    mesh.run_until_idle()
+    for worker in mesh.workers:
+        worker.run_in_thread = lambda function, callback: mesh.call_later(0.6, lambda: callback(function()))
+    mesh.order_share(is_forced=False, backlog_s=5)
+    mesh.run_until_idle()
+    assert not has_stopped_dealing(mesh) and not list_direct_workers(mesh)
+
+
+def test_late_leases_are_no_failure_of_the_dealers():
+    mesh = Mesh()
+    renew_lease = mesh.directory.renew_lease
+    mesh.directory.renew_lease = lambda worker: mesh.call_later(2, lambda: renew_lease(worker))
+    mesh.order_share(is_forced=False)
+    mesh.run_until_idle()
+    assert not has_stopped_dealing(mesh) and not list_direct_workers(mesh)
+
+
+def test_a_recipient_gives_up_even_if_its_timeout_outlasts_a_lease(monkeypatch):
+    monkeypatch.setattr("privmm.coordinator.shard.dealing_timeouts._FORCED_STALL_TIMEOUT_S", LEASE_S + 1)
+    mesh = Mesh()
+    for worker in mesh.workers:
+        worker.peer_latency_s = 1000
+    mesh.order_share()
+    assert mesh.run_until_idle() < 3 * (LEASE_S + 1) and list_direct_workers(mesh) == mesh.workers
 
 
 def test_a_stall_of_the_shard_does_not_count_against_the_recipients():
     mesh = Mesh()
+    mesh.order_share()
+    mesh.run_until_idle()
     mesh.order_share(is_forced=False)
     mesh.run_until_sealed()
     mesh.clock.now += 2

@@ -5,9 +5,6 @@ import functools
 import pytest
 
 from benchmarks.hostile_fleet.slow_dealing import WORKLOADS, simulate_batch
-from privmm.scheduling.events import DealingTimedOut
-from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
-from tests.dealing.test_simulation import PROFILE
 
 
 @functools.cache
@@ -31,13 +28,8 @@ def test_workers_that_reach_no_peer_delay_a_short_batch_by_under_two_seconds(slo
     assert duration_s <= time_healthy_direct_path("short") + 2
 
 
-@pytest.mark.parametrize("is_smaller", [False, True])
-def test_a_late_dealing_of_a_smaller_job_pauses_no_larger_one(is_smaller):
-    cluster = SimulatedCluster(Settings(2, 2, data_path="dealt"), [PROFILE] * 20)
-    (run_id,) = cluster.submit_jobs([SimulatedJob("a", "b", (8000, 2000, 400))])
-    cluster.run_for(0.1)
-    cluster.term.send_event(
-        DealingTimedOut(cluster.scheduler.window.jobs[run_id].spec.size_class - is_smaller)
-    )
-    cluster.run_for(0.1)
-    assert cluster.scheduler.peer_roles.is_paused != is_smaller
+@pytest.mark.parametrize("slow_count", [4, 5])
+@pytest.mark.parametrize("fault", ["link 1 MB/s", "paused"])
+def test_the_direct_path_replaces_holders_that_take_no_share(fault, slow_count):
+    duration_s = simulate_batch(WORKLOADS["cohorts"], "direct", fault, slow_count)[0]
+    assert duration_s <= 1.5 * time_healthy_direct_path("cohorts")

@@ -79,6 +79,8 @@ class SendSegment(Message, frozen=True):
     """What this shard's dealings may take of each dealer's memory."""
     is_forced: bool = True
     """Whether the shard keeps dealing while the direct path would be faster."""
+    backlog_s: float = 0.0
+    """The shards' time to send all shares in transit directly. A dealing may wait behind any of them."""
 
 
 class PlaceSegments(Message, frozen=True):

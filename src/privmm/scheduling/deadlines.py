@@ -44,7 +44,8 @@ class Deadlines:
     def check_tasks(self, cell: Cell, now: float) -> None:
         """Mark the cell's late and overdue tasks, and set the time of its next check."""
         cell.check_at = now + tuning.MAX_CHECK_INTERVAL_S
-        lagging, overtaken = self._find_lagging_workers(cell), self._find_overtaken_workers(cell)
+        lagging = self._find_lagging_workers(cell)
+        overtaken, min_wait_s = self._find_overtaken_workers(cell)
         for worker, assignment in cell.assignments.items():
             if assignment.timing is Timing.OVERDUE:
                 continue
@@ -53,7 +54,8 @@ class Deadlines:
                 expected_s = assignment.expected_s + assignment.shard_s
                 late_at = min(late_at, assignment.assigned_at + tuning.LATE_FACTOR * expected_s)
             if worker in overtaken:
-                late_at = min(late_at, cell.progressed_at + tuning.IDLE_LATE_FACTOR * assignment.unqueued_s)
+                wait_s = max(min_wait_s, tuning.IDLE_LATE_FACTOR * assignment.unqueued_s)
+                late_at = min(late_at, cell.progressed_at + wait_s)
             overdue_at += tuning.TRANSFER_TIMEOUT_S * assignment.is_pushing
             if now >= overdue_at:
                 self._mark_overdue(cell, worker)
@@ -76,14 +78,23 @@ class Deadlines:
         lagging, idle = holders.pending, (holders.held & self._queues.idle) - cell.assigned
         return lagging if idle and len(lagging) > self._fleet.max_malicious_count else NO_WORKERS
 
-    def _find_overtaken_workers(self, cell: Cell) -> WorkerSet:
-        """Return those that await a reused share, if the workers that hold all can complete the cell."""
+    def _find_overtaken_workers(self, cell: Cell) -> tuple[WorkerSet, float]:
+        """Return those that await a reused share which others hold, and the least wait for them.
+
+        They may prevent the quorum. Unless an idle holder can race them, only a new holder can, at a cost.
+        """
         holders, pending = self._fleet.usable, NO_WORKERS
         for share in cell.reused:
             holders &= share.holders.held
             pending |= share.holders.pending
         is_complete = self._fleet.count_points(holders) >= cell.recovery_threshold
-        return pending if is_complete and (holders & self._queues.idle) - cell.assigned else NO_WORKERS
+        if is_complete and (holders & self._queues.idle) - cell.assigned:
+            return pending, 0.0
+        has_majority = 2 * len(cell.latencies_s) >= cell.recovery_threshold
+        return (
+            pending if has_majority and cell.job.spec.limit != "link" else NO_WORKERS,
+            tuning.STALL_TIMEOUT_S,
+        )
 
     def _mark_overdue(self, cell: Cell, worker: FleetWorker) -> None:
         """Replace the task. If the worker is at fault, replace all its tasks, whatever its past speed.

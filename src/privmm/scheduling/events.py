@@ -86,8 +86,6 @@ class CollectorsTimed(Message, frozen=True):
 class DealingTimedOut(Message, frozen=True):
     """For most of its recipients, of which most are honest."""
 
-    size_class: int
-
 
 class PeerTrafficCounted(Message, frozen=True):
     """The new bytes of dealt segments and collected cells, whose fallbacks only the shard knows of."""

@@ -301,11 +301,12 @@ class EventHandlers:
             self._queues.repeat_tasks(cell, authors - cell.assigned, now)
 
     def _pause_peer_paths(self, event: events.DealingTimedOut, now: float) -> None:
-        """A small job's dealing may only have waited behind those of a larger job."""
-        specs = (job.spec for job in self._window.jobs.values())
-        if not any(spec.paths.is_dealt and spec.size_class > event.size_class for spec in specs):
-            self._roles.pause_fleet(now)
-            self._prefetcher.reset_lookahead(is_forced=True)
+        """The shares that were being dealt are ordered again, on the direct path."""
+        self._roles.pause_fleet(now)
+        self._prefetcher.reset_lookahead(is_forced=True)
+        for share in [share for share in self._shares.in_transit if share.holders.dealt]:
+            self._revoke_tasks(share, share.holders.dealt)
+            self._shares.cancel_share(share, share.holders.dealt)
 
     def _count_peer_traffic(self, event: events.PeerTrafficCounted, now: float) -> None:
         self._traffic[event.run_id].add(

@@ -3,6 +3,7 @@
 import itertools
 import zlib
 from collections import defaultdict
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -23,8 +24,11 @@ segments are this short, because the slowest one keeps the share in transit, and
 
 
 class SegmentDispatcher:
-    def __init__(self, fleet: Fleet, roles: PeerRoles, outbox: Outbox) -> None:
+    def __init__(
+        self, fleet: Fleet, roles: PeerRoles, outbox: Outbox, get_transit_bytes: Callable[[], int]
+    ) -> None:
         self._fleet, self._roles, self._outbox = fleet, roles, outbox
+        self._get_transit_bytes = get_transit_bytes
         self._orders: dict[Share, WorkerSet] = {}
         """The new recipients of each share."""
         self._deficits = defaultdict[str, float](float)
@@ -170,6 +174,7 @@ class SegmentDispatcher:
                     slice_count=dealing.slice_count,
                     dealer_memory_bytes=self._get_dealer_memory_bytes(),
                     is_forced=share.paths.is_forced,
+                    backlog_s=self._get_transit_bytes() / (len(self._fleet.live_shards) * rates[1]),
                 )
                 share.holders.dealt |= workers
             size_bytes = int(share.spec.packed_bytes * share_count) // len(share.segments)

@@ -40,7 +40,7 @@ class ShareTracker:
         self._fleet, self._outbox, self._traffic = fleet, outbox, traffic
         self._sets = defaultdict[str, SharingSet](SharingSet)
         self._shares: dict[str, Share] = {}
-        self.dispatcher = SegmentDispatcher(fleet, roles, outbox)
+        self.dispatcher = SegmentDispatcher(fleet, roles, outbox, lambda: self.transit_bytes)
         self._new_pauses: dict[WorkerHistory, float] = {}
         """The duration of each pause that the next `resume_workers` starts."""
         self.downlinks: dict[FleetWorker, Downlink] = {}

@@ -8,6 +8,7 @@ No tile is dealt twice in one dealing, so its z is never needed again: a dealer 
 import itertools
 import math
 import os
+import statistics
 from collections.abc import Callable, Collection, Mapping
 
 from privmm.coding.geometry import Slicing
@@ -33,19 +34,18 @@ class DealingState:
         self,
         actions: DistributorActions,
         sessions: Mapping[str, Recipient],
-        transfers: Collection[Transfer],
         directory: PeerDirectory,
         totals: Counters,
         send_directly: Callable[[Transfer, Collection[Recipient], int], None],
         wake_transfers: Callable[[], None],
     ) -> None:
-        """`sessions` and `transfers` are live views. `send_directly` gets a mask of the transfer's tiles."""
+        """`send_directly` gets a mask of the transfer's tiles."""
         self._actions, self._sessions, self._directory = actions, sessions, directory
         self._totals, self._send_directly, self._wake_transfers = totals, send_directly, wake_transfers
-        self._transfers = transfers
         self.dealings: dict[bytes, Dealing] = {}
         self._stalled_until: dict[Recipient, float] = {}
         """Of the dealers that have left a dealing with a full write buffer. They must also drain it."""
+        self._first_dealt_at: dict[Recipient, float] = {}
         self._is_memory_awaited, self._check_at = False, math.inf
         self._needs_all_spares_until = -math.inf
         """Set when a dealing has failed for more recipients than may be malicious."""
@@ -53,11 +53,11 @@ class DealingState:
     def validate_state(self) -> None:
         """Assert that each dealing either fills or awaits a report, and that a timer watches it."""
         assert not self.dealings or self._check_at < math.inf
-        assert all(session.is_active for session in self._stalled_until)
+        assert all(session.is_active for session in (*self._stalled_until, *self._first_dealt_at))
         for dealing in self.dealings.values():
             is_filling = dealing.transfer.dealing is dealing
             assert is_filling == (dealing.sealed_at == math.inf) == (not dealing.waiting_recipients)
-            assert not is_filling or dealing.transfer in self._transfers
+            assert not is_filling or dealing.transfer.phase
             assert dealing.waiting_recipients.keys() <= dealing.mac_keys.keys()
             assert all(session.is_active for session in (*dealing.dealers, *dealing.waiting_recipients))
 
@@ -83,7 +83,7 @@ class DealingState:
                 self._stalled_until[dealer] = now + _PAUSE_FACTOR * (now - dealing.opened_at)
                 del dealing.dealers[dealer]
                 dealer.send_message(messages.CloseDealing(dealing.id))
-        if len(dealing.dealers) < dealing.slicing.threshold or transfer.is_abandoned:
+        if len(dealing.dealers) < dealing.slicing.threshold:
             self.abandon_transfer(transfer)
             return False
         transfer.cursor = dealing.positions.start + len(dealing.macs) + 1
@@ -92,8 +92,7 @@ class DealingState:
 
     def finish_tile(self, dealing: Dealing) -> None:
         """All payloads of the earlier tiles have been sent, and those of this one if it is the last."""
-        timeout_s = timeouts.add_share_time(dealing.transfer, timeouts.TILE_TIMEOUT_S)
-        dealing.tile_deadline = self._actions.get_time() + timeout_s
+        dealing.tile_deadline = self._actions.get_time() + timeouts.get_tile_timeout(dealing)
         if len(dealing.macs) == len(dealing.positions):
             self._seal_dealing(dealing.transfer, dealing)
 
@@ -127,7 +126,7 @@ class DealingState:
         }
         # Each missing dealer costs a slice, so that the spare dealers still outvote the liars.
         slice_count = max(1, command.slice_count - (len(command.dealer_keys) - len(dealers_by_point)))
-        if 2 * slice_count < command.slice_count or transfer.is_abandoned:
+        if 2 * slice_count < command.slice_count:
             self.abandon_transfer(transfer)
             return None
         if not (holders := [s for s in transfer.awaited_tiles if gate.admits_session(s, wall_time)]):
@@ -139,6 +138,7 @@ class DealingState:
             os.urandom(messages.DEALING_ID_BYTES), transfer, positions, slicing, dealers, now
         )
         dealing.mac_keys = {s: draw_keys(1) for s in holders if transfer.awaited_tiles[s] & dealing.mask}
+        dealing.connecting_at = statistics.median(self._first_dealt_at.setdefault(s, now) for s in holders)
         dealing.quorum = max(1, len(dealers) - self._count_malicious_workers())
         self.dealings[dealing.id] = dealing
         dealing.backlog_s = sum(item.direct_s for item in self.dealings.values())
@@ -165,8 +165,7 @@ class DealingState:
     def _seal_dealing(self, transfer: Transfer, dealing: Dealing) -> None:
         transfer.dealing, wall_time = None, self._actions.get_wall_time()
         fields = dealing.id, dealing.slicing, transfer.share, transfer.tiles[dealing.positions.start]
-        dealer_indexes = list(dealing.dealers.values())
-        timeout_s = timeouts.add_share_time(transfer, timeouts.STALL_TIMEOUT_S)
+        dealer_indexes, timeout_s = list(dealing.dealers.values()), timeouts.get_stall_timeout(dealing)
         for (session, mac_key), *macs in zip(dealing.mac_keys.items(), *dealing.macs, strict=True):
             if session in transfer.awaited_tiles and transfer.gate.admits_session(session, wall_time):
                 transfer.remove_tiles(session, dealing.mask)
@@ -176,7 +175,6 @@ class DealingState:
                     messages.DealingSealed(*fields, dealer_indexes, timeout_s, mac_key, macs)
                 )
         dealing.sealed_at = self._actions.get_time()
-        dealing.backlog_s = sum(item.direct_s for item in self.dealings.values() if item.waiting_recipients)
         self._update_progress(dealing)
 
     # Sealed dealings.
@@ -193,9 +191,7 @@ class DealingState:
             now = self._actions.get_time()
             if dealing.failed_count > self._count_malicious_workers():
                 self._needs_all_spares_until = now + _ALL_SPARES_DURATION_S
-            if now > dealing.sealed_at + timeouts.STALL_TIMEOUT_S:
-                dealing.timeout_count += 1
-                self._review_timeouts(dealing)
+            self._count_timeouts(dealing, now > dealing.sealed_at + timeouts.get_stall_timeout(dealing))
         else:
             self._report_traffic(dealing, dealing.slicing.threshold * dealing.subshare_size_bytes)
             self._remove_recipient(dealing, session)
@@ -208,6 +204,7 @@ class DealingState:
 
     def remove_session(self, session: Recipient) -> None:
         self._stalled_until.pop(session, None)
+        self._first_dealt_at.pop(session, None)
         for dealing in list(self.dealings.values()):
             dealing.dealers.pop(session, None)
             if session in dealing.waiting_recipients:
@@ -251,31 +248,20 @@ class DealingState:
             if not dealing.transfer.gate.is_live(wall_time):
                 self.cancel_recipients(dealing, sessions)
             elif now >= dealing.sealed_at + timeout_s:
-                dealing.timeout_count += len(sessions)
-                self._review_timeouts(dealing)
-                self._time_out_dealing(dealing)
+                self._count_timeouts(dealing, len(sessions))
+                self._fall_back(dealing.transfer, sessions, dealing.mask)
+                self.cancel_recipients(dealing, sessions)
         self._wake_transfers()
         self._check_at = math.inf
         if self.dealings:
             self._set_timer()
 
-    def _review_timeouts(self, dealing: Dealing) -> None:
-        """Stop dealing if `dealing` has timed out for most recipients. Larger jobs keep dealing."""
-        is_confirmed = has_honest_majority(dealing.timeout_count, self._count_malicious_workers())
-        if not is_confirmed or 2 * dealing.timeout_count <= len(dealing.mac_keys):
-            return
-        size_class = dealing.transfer.command.size_class
-        self._actions.send_event(DealingTimedOut(size_class))
-        for transfer in self._transfers:
-            transfer.is_abandoned |= transfer.command.size_class <= size_class
-        for other in list(self.dealings.values()):
-            if other.transfer.command.size_class <= size_class:
-                self._time_out_dealing(other)
-
-    def _time_out_dealing(self, dealing: Dealing) -> None:
-        if sessions := list(dealing.waiting_recipients):
-            self._fall_back(dealing.transfer, sessions, dealing.mask)
-            self.cancel_recipients(dealing, sessions)
+    def _count_timeouts(self, dealing: Dealing, count: int) -> None:
+        """The scheduler pauses dealing once `dealing` has timed out for most recipients."""
+        previous_count, dealing.timeout_count = dealing.timeout_count, dealing.timeout_count + count
+        max_count = max(len(dealing.mac_keys) // 2, 2 * self._count_malicious_workers())
+        if previous_count <= max_count < dealing.timeout_count:
+            self._actions.send_event(DealingTimedOut())
 
     def _fall_back(self, transfer: Transfer, sessions: Collection[Recipient], mask: int) -> None:
         tile_count = len(sessions) * mask.bit_count()

@@ -4,16 +4,18 @@ A wait is limited by its alternative: the time that the direct path needs for th
 See journal/dealing-deadlines.md.
 """
 
-from privmm.coordinator.shard.transfer import Dealing, Transfer
+from privmm.coordinator.shard.transfer import Dealing
 
-STALL_TIMEOUT_S = 3.0
-"""A recipient's wait for a subshare."""
-TILE_TIMEOUT_S = 2.0
-"""A tile's longest wait for dealers."""
+_MIN_STALL_TIMEOUT_S, _STALL_FRACTION = 0.5, 0.1
+"""A recipient waits this long for any sign of its dealers, and this fraction of the direct path's time."""
+_FORCED_STALL_TIMEOUT_S = 3.0
+_TILE_TIMEOUT_S = 2.0
 _DEALER_GRACE_S = 0.1
 """A minority of the dealers may make the filling this much longer than the direct path."""
 _MAJORITY_GRACE_S = 1.0
-"""Most recipients may take this much longer than the direct path, as for their first handshakes."""
+"""Most recipients may take this much longer than the direct path."""
+_HANDSHAKE_TIMEOUT_S = 10.0
+"""For a fleet's first connections. A recipient that completes none reports that much sooner."""
 _FORCED_TIMEOUT_S = 300.0
 """A forced dealing may be slower than the direct path. An honest recipient reports its own failure."""
 _STRAGGLER_FACTOR, _STRAGGLER_TIMEOUT_S = 3, 2.0
@@ -23,8 +25,16 @@ _LINK_TIME_FACTOR = 10
 """Of a typical link's time: a worker may be slowed, and busy with other shards."""
 
 
-def add_share_time(transfer: Transfer, timeout_s: float) -> float:
-    return timeout_s + _get_link_time(transfer, transfer.share.packed_bytes)
+def get_tile_timeout(dealing: Dealing) -> float:
+    """Return a tile's longest wait for dealers."""
+    return _TILE_TIMEOUT_S + _get_share_time(dealing)
+
+
+def get_stall_timeout(dealing: Dealing) -> float:
+    forced_s = _FORCED_STALL_TIMEOUT_S + _get_share_time(dealing)
+    if dealing.transfer.command.is_forced:
+        return forced_s
+    return min(forced_s, _MIN_STALL_TIMEOUT_S + _STALL_FRACTION * len(dealing.mac_keys) * dealing.recipient_s)
 
 
 def is_filling_late(dealing: Dealing, now: float) -> bool:
@@ -40,20 +50,26 @@ def get_sealed_timeout(dealing: Dealing, is_memory_awaited: bool, is_mostly_hone
 
     `is_mostly_honest` is about those recipients.
     """
-    straggler_s = add_share_time(dealing.transfer, _STRAGGLER_TIMEOUT_S)
+    command, straggler_s = dealing.transfer.command, _STRAGGLER_TIMEOUT_S + _get_share_time(dealing)
     if dealing.majority_s is not None:
         spare_s = _get_dealing_time(dealing) if is_memory_awaited else straggler_s
         return _STRAGGLER_FACTOR * dealing.majority_s + dealing.direct_s + spare_s
-    if not dealing.transfer.command.is_forced:
-        return dealing.backlog_s + _MAJORITY_GRACE_S
+    if not command.is_forced:
+        handshake_s = dealing.connecting_at + _HANDSHAKE_TIMEOUT_S - dealing.sealed_at
+        fleet_s = max(command.backlog_s + _MAJORITY_GRACE_S, handshake_s) if is_mostly_honest else 0.0
+        return max(dealing.backlog_s + _MAJORITY_GRACE_S, fleet_s)
     if is_memory_awaited and not is_mostly_honest:
         return dealing.backlog_s + straggler_s
-    return add_share_time(dealing.transfer, _FORCED_TIMEOUT_S)
+    return _FORCED_TIMEOUT_S + _get_share_time(dealing)
+
+
+def _get_share_time(dealing: Dealing) -> float:
+    return _get_link_time(dealing, dealing.transfer.share.packed_bytes)
 
 
 def _get_dealing_time(dealing: Dealing) -> float:
-    return _get_link_time(dealing.transfer, dealing.dealer_size_bytes + dealing.recipient_size_bytes)
+    return _get_link_time(dealing, dealing.dealer_size_bytes + dealing.recipient_size_bytes)
 
 
-def _get_link_time(transfer: Transfer, size_bytes: int) -> float:
-    return _LINK_TIME_FACTOR * size_bytes / transfer.command.link_bytes_per_second
+def _get_link_time(dealing: Dealing, size_bytes: int) -> float:
+    return _LINK_TIME_FACTOR * size_bytes / dealing.transfer.command.link_bytes_per_second

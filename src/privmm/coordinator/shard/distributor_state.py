@@ -82,7 +82,6 @@ class DistributorState:
         self.dealing_state = DealingState(
             actions,
             sessions,
-            self.transfers.values(),
             directory,
             totals,
             self._send_directly,

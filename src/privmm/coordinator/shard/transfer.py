@@ -118,7 +118,9 @@ class Dealing:
     """The writable dealers that a tile waits for."""
     tile_deadline: float = math.inf
     backlog_s: float = 0.0
-    """The `direct_s` of all dealings when this one opened, and then of all sealed ones at its seal."""
+    """The `direct_s` of all the shard's dealings when this one opened, and the time that it has stalled."""
+    connecting_at: float = 0.0
+    """When the median recipient got its first dealing, and began to connect to the dealers."""
     sealed_at: float = math.inf
     majority_s: float | None = None
     """From the seal until at most half of the recipients waited."""
@@ -132,12 +134,12 @@ class Dealing:
         """Of one dealer."""
         self.subshare_size_bytes = self.slicing.subshare_size_bytes
         self.recipient_size_bytes = self.slicing.slice_count * self.subshare_size_bytes
+        self.recipient_s = self.recipient_size_bytes / self.transfer.command.shard_bytes_per_second
 
     @property
     def direct_s(self) -> float:
         """The shard's time to send its tiles directly to the recipients that lack them."""
-        size_bytes = len(self.waiting_recipients or self.mac_keys) * self.recipient_size_bytes
-        return size_bytes / self.transfer.command.shard_bytes_per_second
+        return len(self.waiting_recipients or self.mac_keys) * self.recipient_s
 
     def count_writable_dealers(self) -> int:
         return sum(dealer.is_writable for dealer in self.dealers)
@@ -161,8 +163,6 @@ class Transfer:
     """Bit n is set if the recipient awaits the segment's tile n."""
     dealing: Dealing | None = None
     """The one that a dealt transfer is filling."""
-    is_abandoned: bool = False
-    """Whether a dealt transfer must move to the direct path before its next tile."""
 
     # Set after LoadSegment.
     geometry: SharingGeometry = field(init=False)

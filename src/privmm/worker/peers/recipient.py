@@ -158,6 +158,7 @@ class Recipient(PeerRole):
         dealing.dealers.sort(key=lambda peer: self._late_at.get(peer.name, -math.inf))
         dealing.subshares = self.allocate_subshares(len(dealing.dealers), dealing.subshare_size_bytes)
         self.dealings[sealed.dealing_id], dealing.started_at = dealing, now
+        self._network.check_lease(dealing.shard)
         self._ask_dealers(dealing, sealed.slicing.threshold)
         self._set_timer(dealing, sealed.stall_timeout_s)
 
@@ -193,6 +194,8 @@ class Recipient(PeerRole):
             self._set_timer(dealing, _MIN_HEDGE_S + _HEDGE_FRACTION * elapsed_s)
 
     def _run_timer(self, dealing: _Dealing) -> None:
+        if not self._network.check_lease(dealing.shard):  # Then the dealers may await their leases too.
+            return self._set_timer(dealing, _MIN_HEDGE_S)
         now, timeout_s = self._network.get_time(), dealing.sealed.stall_timeout_s
         answer_times = (self._answered_at.get(peer.name, 0.0) for peer in dealing.awaited_rows)
         idle_s = now - max(self._connected_at, dealing.started_at, dealing.progressed_at, *answer_times)
