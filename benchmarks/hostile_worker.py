@@ -10,12 +10,12 @@ from msgspec.structs import replace
 from benchmarks.hostile_fleet.scenarios import PEER_BEHAVIORS
 from privmm.config import WorkerConfig, load_config
 from privmm.protocol.collecting_messages import PartsHeld, Result
+from privmm.protocol.dealing_messages import DealingReport
 from privmm.runtime import configure_logging, keep_freed_buffers, run_service
 from privmm.testing import WorkerProfile
 from privmm.testing.peers import ProfiledNetwork
 from privmm.testing.worker import ProfiledWorker
 
-BEHAVIORS = (*PEER_BEHAVIORS, "slow_collector")
 DELAYS_S = {PartsHeld: 1.0, Result: 2.5}
 """Of a `slow_collector`: a little below the timeouts that a shard has on a thin uplink."""
 
@@ -27,6 +27,16 @@ class SlowCollectorNetwork(ProfiledNetwork):
             self.call_later(delay_s, send)
         else:
             send()
+
+
+class SilentRecipientNetwork(ProfiledNetwork):
+    def send_to_shard(self, shard, message, payload=None):
+        if not isinstance(message, DealingReport):
+            super().send_to_shard(shard, message, payload)
+
+
+NETWORK_TYPES = {"slow_collector": SlowCollectorNetwork, "silent_recipient": SilentRecipientNetwork}
+BEHAVIORS = (*PEER_BEHAVIORS, *NETWORK_TYPES)
 
 
 class SlowedWorker(ProfiledWorker):
@@ -51,8 +61,8 @@ def main():
     config = load_config(options.directory / "worker.toml", WorkerConfig)
     config = replace(config, thread_count=1, memory_bytes=1 << 30, disk_bytes=0, peer_port=options.peer_port)
     SlowedWorker.slowdown = options.slowdown
-    if options.behavior == "slow_collector":
-        SlowedWorker.network_type, options.behavior = SlowCollectorNetwork, "honest"
+    if options.behavior in NETWORK_TYPES:
+        SlowedWorker.network_type, options.behavior = NETWORK_TYPES[options.behavior], "honest"
     run_service(lambda stop: SlowedWorker(config, WorkerProfile(behavior=options.behavior)).run(stop))
 
 
