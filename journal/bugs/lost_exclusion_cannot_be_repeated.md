@@ -11,6 +11,6 @@ Otherwise they are still refused, as typing errors.
 
 **Same mistake.** If the image knew an earlier key of the name, the command succeeded and revoked only that one. A restored registry missed a later enrolled key (K33).
 
-**Limit.** A key from 0.4.0 has no time of issue, so only its serial or an exclusion stops it.
+**Later.** A tester of the fix, a model, showed that a key from 0.4.0, which has no time of issue, survived while the command reported success (`lost_revocation_spares_old_key`). The command's revocation now covers such keys.
 
 **Tests.** `test_lost_exclusion_and_revocation_are_repeated_by_name` and `test_restored_registry_revokes_a_later_enrolled_key_that_never_connected` in `tests/deploy/test_worker_names.py`.

@@ -11,4 +11,4 @@
 
 **Same mistake.** The cloud-init script sends only the token. The controller's commands keep its environment, because a provider's tool needs its keys.
 
-**Test.** `tests/deploy/test_slurm_script.py`.
+**Test.** `tests/deploy/test_slurm_script.py`. `benchmarks.slurm_fleet --workers 4` ran both nights on Slurm 22.05 with this script, with 32 exact products.

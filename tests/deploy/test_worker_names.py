@@ -8,8 +8,9 @@ import pytest
 
 import privmm
 from privmm.deploy import provisioner
+from privmm.deploy.credentials import authority
 from privmm.deploy.enrollment import join_cluster
-from privmm.protocol.identity import load_identity
+from privmm.protocol.identity import create_subject, load_identity
 from privmm.protocol.provisioning_api import CONTROLLER_PATH, ControllerReport, FleetView
 from tests.cluster.support import start_cluster
 from tests.deploy.helpers import enroll_node, get_worker_states
@@ -113,6 +114,21 @@ def test_lost_exclusion_and_revocation_are_repeated_by_name(
     assert not is_admitted("lost")
     join_through_api(autoscaler, "lost", "successor")
     assert is_admitted("successor")
+
+
+def test_revocation_by_name_covers_an_unknown_key_without_a_time_of_issue(
+    cluster, run_cli, is_admitted, monkeypatch
+):
+    path = cluster.data_directory / "authority/registry.sqlite"
+    content = path.read_bytes()
+    with monkeypatch.context() as patch:
+        patch.setattr(authority, "create_subject", lambda *arguments: create_subject(*arguments[:4]))
+        undated = enroll_node(run_cli, cluster, "worker", "node")
+    path.write_bytes(content)
+    assert load_identity(undated / "credential").issued_at == 0
+    run_cli("cluster", "confirm-access")
+    run_cli("credential", "revoke", "worker", "node")
+    assert not is_admitted(undated)
 
 
 def test_restored_registry_revokes_a_later_enrolled_key_that_never_connected(cluster, run_cli, is_admitted):

@@ -42,11 +42,15 @@ class ClusterView(Message, frozen=True):
     """By worker name, the time before which its keys are revoked, whatever their serials."""
     assigned_points: dict[str, int] = msgspec.field(default_factory=dict)
     """By worker name, the only point with which it is admitted."""
+    undated_revocations: set[str] = msgspec.field(default_factory=set)
 
     def find_refusal(self, identity: Identity) -> str | None:
         """Return why this certificate is refused for good."""
         name, cutoff = identity.name, self.issue_cutoffs.get(identity.name, 0)
-        if not self.revoked_serials.isdisjoint(identity.serials) or 0 < identity.issued_at < cutoff:
+        is_replaced = identity.issued_at < cutoff if identity.issued_at else name in self.undated_revocations
+        if not self.revoked_serials.isdisjoint(identity.serials) or (
+            identity.role == "worker" and is_replaced
+        ):
             return f"certificate {identity.serial} is revoked: enrol this worker again"
         if identity.role == "worker" and self.assigned_points.get(name, identity.point) != identity.point:
             return f"the cluster has given {name} another point: join with `privmm worker token {name}`"

@@ -60,12 +60,11 @@ def revoke_identities(deployment: Deployment, client: Client, role: str, names: 
 
 def revoke_worker(deployment: Deployment, client: Client, name: str) -> list[str]:
     """Revoke the keys of `name`, whether the registry or the API has created them. Return the serials."""
-    registered = [item for item in _list_registered_keys(deployment) if item.name == name]
-    # A new revocation in the registry covers all earlier keys by itself.
-    issued_before = time.time() if all(item.is_revoked for item in registered) else 0.0
-    serials = revoke_provisioned_keys(client, [name], issued_before)
-    if registered or not serials:
-        serials += revoke_identities(deployment, client, "worker", [name])
+    is_registered = any(item.name == name for item in _list_registered_keys(deployment))
+    serials = revoke_identities(deployment, client, "worker", [name]) if is_registered else []
+    serials += revoke_provisioned_keys(client, [name], time.time())
+    if not serials:
+        raise InvalidInputError(f"no worker is named {name!r}; see `privmm worker list`")
     return list(dict.fromkeys(serials))
 
 

@@ -38,7 +38,9 @@ class Revocation(Request, frozen=True):
     lapses_at: float | None = None
     """By when every certificate with this serial has expired. None keeps the revocation for good."""
     tokens_before: float = 0.0
-    """No token of this worker that was issued before then may join, whatever its serial."""
+    """No token or key of this worker that was issued before then is admitted, whatever its serial."""
+    covers_undated_keys: bool = False
+    """A key from release 0.4.0 has no time of issue, and may be later than that release's `tokens_before`."""
 
     def has_lapsed(self, now: float) -> bool:
         return self.lapses_at is not None and self.lapses_at < now

@@ -197,7 +197,7 @@ def _limit_revocation(item: Revocation, authority_name: str) -> Revocation:
     if item.role in COORDINATOR_ROLES:
         return msgspec.structs.replace(item, name="")
     is_own = item.serial == create_cutoff(authority_name, item.name, item.tokens_before).serial
-    return item if is_own else msgspec.structs.replace(item, tokens_before=0.0)
+    return item if is_own else msgspec.structs.replace(item, tokens_before=0.0, covers_undated_keys=False)
 
 
 def _merge_policy(transaction: Transaction, restored: PolicyRecord, actor: str) -> None:

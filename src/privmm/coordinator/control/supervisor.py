@@ -15,7 +15,12 @@ from privmm.coordinator.context import Context
 from privmm.coordinator.control.access.access_replicas import AccessReplicator
 from privmm.coordinator.control.access.deferred_revocations import store_deferred_revocations
 from privmm.coordinator.control.access.exclusions import exclude_worker
-from privmm.coordinator.control.access.worker_keys import get_issue_cutoffs, get_point, get_points
+from privmm.coordinator.control.access.worker_keys import (
+    get_issue_cutoffs,
+    get_point,
+    get_points,
+    list_undated_revocations,
+)
 from privmm.coordinator.control.children import Child
 from privmm.coordinator.control.jobs import job_records
 from privmm.coordinator.control.jobs.dispatcher import Dispatcher
@@ -205,6 +210,7 @@ class Supervisor:
             self._get_min_worker_count(),
             get_issue_cutoffs(catalog),
             get_points(catalog),
+            list_undated_revocations(catalog),
         )
 
     def _get_min_worker_count(self) -> int:

@@ -65,10 +65,16 @@ def get_issue_cutoffs(catalog: Catalog) -> dict[str, float]:
     return cutoffs
 
 
+def list_undated_revocations(catalog: Catalog) -> set[str]:
+    """Return the names whose keys without a time of issue are revoked."""
+    revocations = (record.revocation for record in catalog.get_all(RevokedIdentityRecord).values())
+    return {item.name for item in revocations if item.covers_undated_keys}
+
+
 def create_cutoff(authority_name: str, name: str, issued_before: float) -> Revocation:
     """Revoke the keys of `name` by their time of issue. The serial shows which authority's they are."""
     serial = derive_name_serial(authority_name, "worker", f"{name}/{issued_before!r}")
-    return Revocation(serial, "worker", name, issued_before + 2 * MAX_RENEWAL_S, issued_before)
+    return Revocation(serial, "worker", name, issued_before + 2 * MAX_RENEWAL_S, issued_before, True)
 
 
 def list_counted_names(catalog: Catalog, provisioner: str) -> set[str]:
