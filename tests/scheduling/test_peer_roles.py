@@ -237,6 +237,13 @@ def test_a_lost_role_reaches_every_shard_and_the_next_scheduler():
         assert get_role_state(successor, "w0") == state and get_role_state(successor, "w1") == "active"
 
 
+def test_an_idle_scheduler_wakes_when_a_pause_ends():
+    harness = Harness(has_peer_port=True)
+    harness.send_event(events.CollectionFailed(0, ["w0"]))
+    harness.advance()
+    assert harness.scheduler.advance_at == harness.now + 60
+
+
 @pytest.mark.parametrize(("interval_s", "pause_s"), [(100, 120), (4000, 60)])
 def test_a_pause_doubles_unless_the_last_was_long_ago(interval_s, pause_s):
     pause = RolePause()

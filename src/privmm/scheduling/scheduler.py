@@ -97,6 +97,7 @@ class Scheduler:
         self._shares.dispatcher.flush_orders()
         self._balancer.assign_segments(now)
         update_at = self._handlers.update_at if self.window.jobs else math.inf
+        update_at = min(update_at, self.peer_roles.update_at)
         wakeup_at = min(resume_at, update_at, *(cell.check_at for cell in timed_cells))
         self._advanced_at, self.advance_at = now, max(wakeup_at, now + self._handlers.advance_interval_s)
 
