@@ -80,6 +80,8 @@ class Audit:
     """The authors whose parts are requested."""
     passed_parts: dict[AuthorRecord, Any] = field(default_factory=dict)
     has_found_liar: bool = False
+    next_part: Reply = field(default_factory=Reply)
+    """The wait since the last part."""
 
 
 class CollectedCell:
@@ -109,7 +111,7 @@ class CollectedCell:
         self._authors: dict[str, AuthorRecord] = {}
         self._pending: dict[str, AuthorRecord] = {}
         """By name, as `_authors`: those whose parts some collector lacks."""
-        self._request_id, self._first_offer_at = 0, math.inf
+        self._request_id, self._attempt_count, self._first_offer_at = 0, 0, math.inf
         self.delays_s = defaultdict[str, float](float)
         """By key: how much longer than for the others the cell has waited for each collector."""
         self.used_authors: dict[int, AuthorRecord] = {}
@@ -131,8 +133,8 @@ class CollectedCell:
 
     @property
     def pending_transfer_s(self) -> float:
-        """The time of the parts that each collector awaits, on its link."""
-        return self._transfer_s * len(self._pending) / self.code.recovery_threshold
+        """The time of the parts that each collector awaits. Those of earlier attempts may be ahead."""
+        return self._attempt_count * self._transfer_s * len(self._pending) / self.code.recovery_threshold
 
     @property
     def audited_collectors(self) -> list[CollectorRecord]:
@@ -161,6 +163,7 @@ class CollectedCell:
         self._withdraw_authors(list(self._authors.values()))
         pending, self._authors, self._pending = self._pending, {}, {}
         self.phase, self._first_offer_at = Phase.GATHERING, math.inf
+        self._attempt_count += 1
         keys = [] if self._timing.is_collecting_failing(self._table.get_time()) else self._candidate_keys
         found = list(filter(None, map(self._table.find_collector, keys)))
         for prime_index in range(self.code.prime_count if found else 0):
@@ -203,9 +206,12 @@ class CollectedCell:
 
     def get_deadline(self, collector: CollectorRecord, now: float) -> float:
         """Return when the next answer of `collector` is due."""
-        if collector.is_open:
-            return self._timing.get_reply_deadline(collector.reply, now)
-        return self._timing.get_open_deadline(self._transfer_s, self._first_offer_at, now)
+        if not collector.is_open:
+            return self._timing.get_open_deadline(self._transfer_s, self._first_offer_at, now)
+        deadline = self._timing.get_reply_deadline(collector.reply, now)
+        if self._audit:  # An audit is long, and holds up other cells. Its early parts earn no pause.
+            return min(deadline, self._timing.get_reply_deadline(self._audit.next_part, now))
+        return deadline
 
     def get_push_timeout_s(self, now: float) -> float:
         started_at = min((author.forwarded_at for author in self._pending.values()), default=now)
@@ -460,7 +466,8 @@ class CollectedCell:
 
     def _audit_part(self, audit: Audit, payload: Any) -> None:
         """Author and collector have reported one hash. A part with it is evidence against the author."""
-        author = audit.queue.popleft()
+        author, reply = audit.queue.popleft(), self.collectors[audit.prime_index].reply
+        audit.next_part = Reply(self._table.get_time(), deque([self.part_bytes]), reply.weight)
         is_valid = self._actions.check_part(self, author, audit.prime_index, payload)
         if is_valid is None:
             self._reject_collector(audit, "as a collector lacks the hash that it had reported")
