@@ -322,6 +322,17 @@ async def test_shard_that_starts_on_a_changed_mount_confirms_nothing_until_the_d
     store.close()
 
 
+@pytest.mark.parametrize("query", [{}, {"checkpoint_revision": 16}])
+async def test_query_of_a_failed_disk_gets_status_503(cluster, query):
+    [node] = cluster.nodes
+    node.chunk_directory.rename(cluster.directory / "disk")
+    for index in range(16):
+        await cluster.write_record(UploadRecord, f"u{index}", None)
+    url = f"https://{HOST}:{node.config.endpoint.port}/v1/copies"
+    async with node.replicator.session.post(url, json=query) as response:
+        assert response.status == 503 and "the disk of c0 failed" in await response.text()
+
+
 async def test_write_is_not_confirmed_if_the_mount_changes_meanwhile(cluster, monkeypatch):
     [chunk], [node] = await write_chunks(cluster, "owner"), cluster.nodes
     frame = await node.replicator.read_frame(chunk)

@@ -15,7 +15,7 @@ from privmm.chunks.owners import get_owner_index
 from privmm.coordinator.api.monitoring.data_audit import add_data_audit_record, record_read
 from privmm.coordinator.api.routing import Call, LimitError, NotFoundError, RouteTable, project_record
 from privmm.coordinator.api.upload_checks import check_manifest, compute_statistics
-from privmm.errors import InvalidInputError
+from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.deletion_records import DeletionRecord
 from privmm.metadata.records import (
@@ -237,8 +237,6 @@ def find_committed_matrix(call: Call) -> MatrixRecord | None:
 @routes.add("POST", COPIES_PATH)
 async def list_copies(call: Call, body: CopyQuery) -> dict[str, int]:
     """Report the sizes of chunk files on this coordinator's own disk."""
-    if body.checkpoint_revision and call.is_from_coordinator:
-        await call.api.context.save_checkpoint(body.checkpoint_revision)
     if body.owner_ids and not call.is_from_coordinator:
         # A chunk's ID suffices to read it, so a client gets only those of audited matrices and products.
         catalog, owner_ids = call.api.catalog, set(body.owner_ids)
@@ -250,7 +248,14 @@ async def list_copies(call: Call, body: CopyQuery) -> dict[str, int]:
         for owner in owners.values():
             await record_read(call, owner)
         body = CopyQuery(body.chunk_ids, tuple(owners))
-    return await list_local_copies(call.api.context.chunks, body)
+    try:
+        if body.checkpoint_revision and call.is_from_coordinator:
+            await call.api.context.save_checkpoint(body.checkpoint_revision)
+        return await list_local_copies(call.api.context.chunks, body)
+    except OSError as error:
+        raise ClusterUnavailableError(
+            f"the disk of {call.api.context.config.name} failed: {error}"
+        ) from error
 
 
 @routes.add("DELETE", "/v1/uploads/{matrix_id}")
