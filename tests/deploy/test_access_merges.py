@@ -15,7 +15,13 @@ from privmm.coordinator.control.access.policy import admit_coordinator
 from privmm.coordinator.control.access.state_file import restore_access_state
 from privmm.coordinator.telemetry import WorkerReport
 from privmm.errors import InvalidInputError
-from privmm.metadata.access_records import POLICY_KEY, PolicyRecord, ReinstatementRecord, get_policy
+from privmm.metadata.access_records import (
+    POLICY_KEY,
+    DeferredRevocationRecord,
+    PolicyRecord,
+    ReinstatementRecord,
+    get_policy,
+)
 from privmm.metadata.access_state import (
     COORDINATOR_FILE_NAME,
     AccessState,
@@ -203,3 +209,13 @@ def test_no_flipped_bit_changes_the_access_state(tmp_path):
         path.write_bytes((int.from_bytes(content) ^ 1 << bit_index).to_bytes(len(content)))
         with contextlib.suppress(InvalidInputError):
             assert load_access_state(path) == state
+
+
+def test_deferred_revocation_outlasts_the_store(new):
+    client, config = new.connect(), new.nodes[0].config
+    client._defer_revocations([Revocation("a1", "coordinator", "db1")])
+    expected = new.get_records(DeferredRevocationRecord)
+    new.run(new.catalog.transact({}, {(DeferredRevocationRecord, "db1"): None}))
+    new.run(restore_access_state(config, new.catalog))
+    assert new.get_records(DeferredRevocationRecord) == expected != {}
+    assert any("db1 was revoked before a rollback" in item for item in client.get_cluster_status().problems)

@@ -32,6 +32,8 @@ _CHECKSUM_FIELD = b',"crc32":'
 class AccessState(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     revocations: list[Revocation] = []
+    deferred_revocations: list[Revocation] = []
+    """Of coordinators that are being drained, which hosted etcd must still admit."""
     exclusions: list[ExclusionRecord] = []
     reinstatements: list[str] = []
     """The names of the ReinstatementRecords."""

@@ -30,7 +30,7 @@ class ReinstateRequest(Request, frozen=True):
     reason: Annotated[str, msgspec.Meta(max_length=1000)] = ""
 
 
-class Revocation(Request, frozen=True):
+class Revocation(Request, frozen=True, omit_defaults=True):
     serial: Annotated[str, msgspec.Meta(pattern="^[1-9a-f][0-9a-f]{0,39}$")]
     """In lower-case hexadecimal, without leading zeros."""
     role: Literal["", "coordinator", "etcd", "worker", "client"] = ""

@@ -18,14 +18,13 @@ from msgspec.structs import replace
 
 from privmm.config import CoordinatorConfig
 from privmm.coordinator.control.access.deferred_revocations import (
-    list_deferred_revocations,
     replay_revocations,
 )
 from privmm.coordinator.control.access.exclusions import add_exclusion
 from privmm.coordinator.control.access.history import merge_history, read_history
 from privmm.coordinator.control.access.policy import store_data_path, tighten_policy
 from privmm.coordinator.control.access.state_file import SAVED_TYPES, get_access_state, store_exclusions
-from privmm.metadata.access_records import AccessHistoryRecord, DeferredRevocationRecord
+from privmm.metadata.access_records import AccessHistoryRecord
 from privmm.metadata.access_state import AccessState
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import Record, RevocationRecord
@@ -67,8 +66,10 @@ class AccessReplicator:
     def create_replica(self) -> AccessReplica:
         """Omit the oldest entries until the state fits, and workers' revocations before other ones."""
         catalog, full_state = self._catalog, get_access_state(self._catalog)
-        state = replace(full_state, reinstatements=[], joins={}, provisioned_workers={})
-        state.revocations.extend(set(list_deferred_revocations(catalog)).difference(state.revocations))
+        state = replace(
+            full_state, deferred_revocations=[], reinstatements=[], joins={}, provisioned_workers={}
+        )
+        state.revocations.extend(set(full_state.deferred_revocations).difference(state.revocations))
         state.revocations.sort(
             key=lambda item: (
                 item.role != "worker",
@@ -128,5 +129,5 @@ class AccessReplicator:
         merge_history(transaction, state.history)
 
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
-        if record_type in (*SAVED_TYPES, AccessHistoryRecord, DeferredRevocationRecord):
+        if record_type in (*SAVED_TYPES, AccessHistoryRecord):
             self._changed.set()

@@ -10,7 +10,12 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from privmm.config import CoordinatorConfig
-from privmm.coordinator.control.access.deferred_revocations import list_coordinator_names, replay_revocations
+from privmm.coordinator.control.access.deferred_revocations import (
+    defer_revocations,
+    list_coordinator_names,
+    list_deferred_revocations,
+    replay_revocations,
+)
 from privmm.coordinator.control.access.exclusions import (
     add_audited_exclusion,
     add_exclusion,
@@ -29,6 +34,7 @@ from privmm.metadata.access_records import (
     AccessHistoryRecord,
     AdmissionRecord,
     AuthorityRecord,
+    DeferredRevocationRecord,
     ErasureRecord,
     JoinRecord,
     PolicyRecord,
@@ -60,6 +66,7 @@ from privmm.runtime import wait_for_event
 
 _RETRY_DELAY_S = 5.0
 SAVED_TYPES = (
+    DeferredRevocationRecord,
     RevocationRecord,
     RevokedIdentityRecord,
     ExclusionRecord,
@@ -76,6 +83,7 @@ async def restore_access_state(config: CoordinatorConfig, catalog: Catalog) -> N
     """Store what this coordinator's files hold and the metadata store lacks."""
     state = load_access_state(config.credential_directory / COORDINATOR_FILE_NAME)
     await replay_revocations(config, catalog, load_revocations(config.credential_directory))
+    await defer_revocations(catalog, state.deferred_revocations)
     await store_exclusions(catalog, state.exclusions, state.reinstatements, config.name)
     await _add_in_batches(catalog, _add_join, list(state.joins.items()))
     await _add_in_batches(catalog, add_provisioned_worker, list(state.provisioned_workers.items()))
@@ -136,6 +144,7 @@ async def store_exclusions(
 def get_access_state(catalog: Catalog) -> AccessState:
     return AccessState(
         revocations=list_revocations(catalog),
+        deferred_revocations=list_deferred_revocations(catalog),
         exclusions=list(catalog.get_all(ExclusionRecord).values()),
         reinstatements=list(catalog.get_all(ReinstatementRecord)),
         joins=dict(catalog.get_all(JoinRecord)),
@@ -152,9 +161,12 @@ def _keep_missing_entries(state: AccessState, previous: AccessState) -> AccessSt
     revocations = [item for item in previous.revocations if not item.has_lapsed(now)] + state.revocations
     exclusions = [item for item in previous.exclusions if get_exclusion_id(item) not in reinstatements]
     provisioned = previous.provisioned_workers | state.provisioned_workers
+    by_serial = {item.serial: item for item in revocations}
+    deferred = {item.serial: item for item in previous.deferred_revocations + state.deferred_revocations}
     return AccessState(
-        revocations=list({item.serial: item for item in revocations}.values()),
+        revocations=list(by_serial.values()),
         exclusions=list({item.worker_name: item for item in exclusions + state.exclusions}.values()),
+        deferred_revocations=[item for serial, item in deferred.items() if serial not in by_serial],
         reinstatements=list(reinstatements),
         joins={key: join for key, join in (previous.joins | state.joins).items() if join.expires_at > now},
         provisioned_workers={name: item for name, item in provisioned.items() if item.lapses_at > now},
