@@ -79,7 +79,6 @@ def test_one_job_that_keeps_the_shards_busy_costs_at_most_2x(worker_count, shard
             assert simulate_case(settings, worker_count, case, behavior, seed)[0] <= 2 * healthy_s
 
 
-@pytest.mark.xfail(strict=True, reason="started jobs keep their code", raises=AssertionError)
 def test_slowing_exactly_the_large_half_after_planning_costs_at_most_2x():
     case, durations_s = CASES["mixed/50/cold"].scale_rates(15), []
     for slowdown in 1, SLOWDOWN:

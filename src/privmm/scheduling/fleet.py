@@ -60,6 +60,11 @@ class Pace(NamedTuple):
     cpu_s_per_byte: float = WORKER_CPU_S_PER_BYTE
     """Of a worker at full speed."""
 
+    @property
+    def thread_fraction(self) -> float:
+        """The part of the fleet's threads that a plan counts on."""
+        return sum(self.effective_thread_counts or self.thread_counts) / sum(self.thread_counts)
+
     def get_thread_count(self, worker: FleetWorker) -> int:
         return min(max(worker.status.thread_count, self.thread_counts[0]), self.thread_counts[-1])
 

@@ -89,6 +89,7 @@ class EventHandlers:
         link_rate = spec.shard_bytes_per_second or math.inf
         self._fleet.shard_bytes_per_second = min(tuning.SHARD_BYTES_PER_SECOND, link_rate)
         self._window.add_job(spec)
+        self._window.jobs[spec.run.run_id].thread_fraction = self._fleet.pace.thread_fraction
         self._update_advance_interval()
         self._prefetcher.reset_lookahead(is_forced=True)
 

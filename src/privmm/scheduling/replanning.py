@@ -1,4 +1,4 @@
-"""When a job needs a new plan: for fewer workers, or with sharings that newcomers may hold.
+"""When a job needs a new plan: for fewer or slower workers, or with sharings that newcomers may hold.
 
 A new plan sends every share again, so a fleet that is only overloaded must never cause one.
 """
@@ -74,6 +74,11 @@ class PlanReviewer:
         fleet, jobs = self._fleet, self._window.jobs.values()
         responsive_count = fleet.count_points(fleet.usable - fleet.unresponsive)
         outdated = [job for job in jobs if fleet.unresponsive and self._window.is_stalled(job)]
+        # A code that only the large machines serve is slow once they are.
+        max_fraction = fleet.pace.thread_fraction / tuning.SLOW_SIZE_FRACTION
+        outdated += [
+            job for job in jobs if job.spec.limit == "compute" and job.thread_fraction >= max_fraction
+        ]
         max_refused_count = tuning.MAX_REFUSED_FRACTION * len(fleet.usable)
         # Where the coordinators are the limit, more workers would gain nothing.
         exclusive = [

@@ -83,6 +83,8 @@ class Job:
     avoided_coordinator: str | None = None
     """Where its last block was lost. Its consumer may be unable to reach that coordinator."""
     progressed_at: float = 0.0
+    thread_fraction: float = 1.0
+    """The pace's `thread_fraction` when the job started."""
 
     @property
     def is_express(self) -> bool:

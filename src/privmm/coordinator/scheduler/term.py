@@ -70,7 +70,7 @@ class Term:
         self._reported_faults: dict[str, str] = {}
         self._is_settled = self._is_closed = self._is_report_scheduled = False
         self._reported_fleet: tuple[object, ...] = ()
-        self._reported_at, self._reported_unresponsive = 0.0, NO_WORKERS
+        self._reported_at, self._reported_health = 0.0, (NO_WORKERS, 1.0)
 
     def close(self) -> None:
         self._is_closed = True
@@ -140,7 +140,8 @@ class Term:
 
     def report_stall(self, run: Run, responsive_count: int) -> None:
         if self._is_settled:
-            if self._scheduler.fleet.unresponsive != self._reported_unresponsive:
+            fleet = self._scheduler.fleet
+            if (fleet.unresponsive, fleet.pace.thread_fraction) != self._reported_health:
                 self._report_fleet()  # The next plan depends on it.
             self._send_to_main(messages.PlanStalled(self.epoch, run, responsive_count))
 
@@ -204,7 +205,7 @@ class Term:
         if self._is_closed:
             return
         fleet, self._reported_at, self._is_report_scheduled = self._scheduler.fleet, time.monotonic(), False
-        self._reported_unresponsive = fleet.unresponsive
+        self._reported_health = fleet.unresponsive, fleet.pace.thread_fraction
         linked_count = max((len(shard.worker_keys) for shard in fleet.shards.values()), default=0)
         has_timed_out = self._reported_at > self._started_at + _SETTLE_TIMEOUT_S
         self._is_settled |= (has_timed_out and not self._registrations.queued) or (
