@@ -19,6 +19,7 @@ def test_transaction_sends_one_view_at_once(monkeypatch, record_type, field_name
     monkeypatch.setattr(supervisor, "find_leader", lambda _: (None, 0))
     tables = defaultdict(dict)
     catalog = Mock(get_all=tables.__getitem__, get=lambda *_: None)
+    monkeypatch.setattr(supervisor, "load_issuer_name", str)
     supervisor.Supervisor(Mock(catalog=catalog, config=Mock(shard_count=0)))
     [observe_change] = catalog.subscribe.call_args.args
     send_message = supervisor.Child.return_value.send_message

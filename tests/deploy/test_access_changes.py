@@ -3,12 +3,16 @@
 import json
 import secrets
 
+import msgspec
 import pytest
 
 import privmm
+from privmm.coordinator.control.access.versions import VersionChecker
 from privmm.deploy.local.nodes import Node
+from privmm.metadata.access_state import AUTHORITY_FILE_NAME, load_access_state
 from privmm.protocol.access_versions import AccessVersionStore, write_access_versions
 from privmm.protocol.api import REQUEST_ID_HEADER
+from privmm.protocol.operations_api import Revocation
 from tests.cluster.support import start_cluster
 from tests.deploy.helpers import enroll_node, open_request
 from tests.deploy.test_access_versions import is_suspended, restore_images
@@ -95,3 +99,26 @@ def test_lost_chunk_of_an_upload_is_a_transient_failure(monkeypatch):
         with pytest.raises(privmm.ClusterUnavailableError, match="again") as raised:
             client.upload([[1]])
         assert raised.value.kind.is_transient
+
+
+def test_cluster_directory_passes_no_abandoned_policy_to_new_machines(run_cli):
+    with start_cluster(0, 1) as cluster:
+        options, [node] = ("-d", cluster.data_directory), cluster.coordinators
+        for name in ("alice", "bob"):
+            enroll_node(run_cli, cluster, "client", name)
+            run_cli("credential", "revoke", "client", name, *options)
+        run_cli("cluster", "set-policy", "--max-holder-ratio", 1.5, "--allow-weaker", *options)
+        saved = load_access_state(node.config.credential_directory / AUTHORITY_FILE_NAME)
+        checker = VersionChecker(node.config, None)
+        ratios = {
+            checker._decode_version(text).policy_record.policy.max_holder_ratio
+            for text in saved.seen_versions
+        }
+        assert ratios == {1.5}
+
+
+@pytest.mark.xfail(strict=True, raises=msgspec.ValidationError, reason="upgrade_rollback_does_not_start")
+def test_release_0_3_3_reads_the_saved_revocations():
+    fields = [("serial", str), ("role", str), ("name", str), ("lapses_at", float | None)]
+    earlier_type = msgspec.defstruct("Revocation", fields, forbid_unknown_fields=True)
+    assert msgspec.json.decode(msgspec.json.encode(Revocation("a1")), type=earlier_type).serial == "a1"

@@ -219,6 +219,7 @@ class Deployment:
                 path = get_config_path(get_node_directory(self.directory, "coordinator", name), "coordinator")
                 if path.exists():
                     update_config(path, fields)
+            self.write_revocations(settings.coordinators)  # An earlier version would bring its policy back.
 
     def add_coordinator(
         self,

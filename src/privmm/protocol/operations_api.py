@@ -30,7 +30,7 @@ class ReinstateRequest(Request, frozen=True):
     reason: Annotated[str, msgspec.Meta(max_length=1000)] = ""
 
 
-class Revocation(Request, frozen=True, omit_defaults=True):
+class Revocation(Request, frozen=True):
     serial: Annotated[str, msgspec.Meta(pattern="^[1-9a-f][0-9a-f]{0,39}$")]
     """In lower-case hexadecimal, without leading zeros."""
     role: Literal["", "coordinator", "etcd", "worker", "client"] = ""
@@ -39,8 +39,6 @@ class Revocation(Request, frozen=True, omit_defaults=True):
     """By when every certificate with this serial has expired. None keeps the revocation for good."""
     tokens_before: float = 0.0
     """No token or key of this worker that was issued before then is admitted, whatever its serial."""
-    covers_undated_keys: bool = False
-    """A key from release 0.4.0 has no time of issue, and may be later than that release's `tokens_before`."""
 
     def has_lapsed(self, now: float) -> bool:
         return self.lapses_at is not None and self.lapses_at < now

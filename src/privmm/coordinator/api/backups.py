@@ -12,7 +12,7 @@ from privmm.coordinator.control.access.exclusions import append_audit_record
 from privmm.coordinator.control.access.history import merge_history
 from privmm.coordinator.control.access.policy import combine_policies, store_policy_record
 from privmm.coordinator.control.access.state_file import add_provisioned_worker, store_exclusions
-from privmm.coordinator.control.access.worker_keys import create_cutoff
+from privmm.coordinator.control.access.worker_keys import is_own_cutoff
 from privmm.errors import InvalidInputError
 from privmm.metadata.access_records import (
     POLICY_NAME,
@@ -196,8 +196,7 @@ def _limit_revocation(item: Revocation, authority_name: str) -> Revocation:
     """
     if item.role in COORDINATOR_ROLES:
         return msgspec.structs.replace(item, name="")
-    is_own = item.serial == create_cutoff(authority_name, item.name, item.tokens_before).serial
-    return item if is_own else msgspec.structs.replace(item, tokens_before=0.0, covers_undated_keys=False)
+    return item if is_own_cutoff(authority_name, item) else msgspec.structs.replace(item, tokens_before=0.0)
 
 
 def _merge_policy(transaction: Transaction, restored: PolicyRecord, actor: str) -> None:

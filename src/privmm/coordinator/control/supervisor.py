@@ -53,7 +53,7 @@ from privmm.metadata.store import retry_until_available
 from privmm.planning.planner import get_min_recovery_threshold
 from privmm.protocol.commands import Message
 from privmm.protocol.counters import sum_counters
-from privmm.protocol.identity import create_transport_context
+from privmm.protocol.identity import create_transport_context, load_issuer_name
 from privmm.protocol.messages import Heartbeat
 from privmm.protocol.tls_sockets import open_tls_connection
 from privmm.runtime import run_until_stopped, wait_for_event, wait_until_set
@@ -82,6 +82,7 @@ class Supervisor:
         self._children = [self._scheduler, *self._shards]
         self._reports: dict[Child, messages.ShardReport] = {}
         self._deleted_set_ids: list[str] = []
+        self._authority_name = load_issuer_name(config.credential_directory)
         self._access_replicator = AccessReplicator(
             config, context.catalog, lambda: context.membership.is_leader
         )
@@ -210,7 +211,7 @@ class Supervisor:
             self._get_min_worker_count(),
             get_issue_cutoffs(catalog),
             get_points(catalog),
-            list_undated_revocations(catalog),
+            list_undated_revocations(catalog, self._authority_name),
         )
 
     def _get_min_worker_count(self) -> int:

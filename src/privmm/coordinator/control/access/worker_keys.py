@@ -1,5 +1,6 @@
 """A worker's name has one point and one live key, whether its tokens come from the API or the registry."""
 
+import functools
 import math
 import time
 from collections import Counter
@@ -65,16 +66,24 @@ def get_issue_cutoffs(catalog: Catalog) -> dict[str, float]:
     return cutoffs
 
 
-def list_undated_revocations(catalog: Catalog) -> set[str]:
-    """Return the names whose keys without a time of issue are revoked."""
+def list_undated_revocations(catalog: Catalog, authority_name: str) -> set[str]:
+    """Return the names whose keys from release 0.4.0, which have no time of issue, are revoked.
+
+    Such a key may be later than a `tokens_before` of the registry, but precedes every `create_cutoff`.
+    """
     revocations = (record.revocation for record in catalog.get_all(RevokedIdentityRecord).values())
-    return {item.name for item in revocations if item.covers_undated_keys}
+    return {item.name for item in revocations if item.tokens_before and is_own_cutoff(authority_name, item)}
+
+
+@functools.lru_cache(1 << 16)
+def is_own_cutoff(authority_name: str, item: Revocation) -> bool:
+    return item == create_cutoff(authority_name, item.name, item.tokens_before)
 
 
 def create_cutoff(authority_name: str, name: str, issued_before: float) -> Revocation:
     """Revoke the keys of `name` by their time of issue. The serial shows which authority's they are."""
     serial = derive_name_serial(authority_name, "worker", f"{name}/{issued_before!r}")
-    return Revocation(serial, "worker", name, issued_before + 2 * MAX_RENEWAL_S, issued_before, True)
+    return Revocation(serial, "worker", name, issued_before + 2 * MAX_RENEWAL_S, issued_before)
 
 
 def list_counted_names(catalog: Catalog, provisioner: str) -> set[str]:
