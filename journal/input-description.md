@@ -27,18 +27,20 @@ and they cannot be derived from it.
 - **Match a near spelling.** That is a guess: `CO` and `Co` are different analytes.
 - **Refuse float codes in a long table.** `428.0` is an ICD-9 code, and `NA` is sodium. So the weights decide: a listed code is read.
 - **Compare an unlisted column with every weight.** A wide table may have both `co` and `CO`. Only in a long table can two spellings be one
-  feature in different rows, so only there does a matched name count.
+  feature in different rows, so only there does a matched name count, unless another model of the batch lists the second spelling.
 - **Remove all leading zeros.** Without dots, ICD-9 has both `04111` and `4111`. A side counts as having lost its zeros only if none of its
-  names has one. For the same reason, `250.00` is not `250.0`.
+  names has one. The same holds for `250.10` and `250.1`.
 - **Give the readers a connection, to read uploaded weights' names.** An input's key would then need the cluster. The record's digest suffices.
 
 Storing a long table's refusal of positions would make the coordinator refuse its batches, because weights that the client has aligned are stored
 without row IDs. So prepared features drop that refusal, and weights that are aligned with a stored long table keep their IDs.
 
+A second tester then found [seven regressions](bugs/input_description_regressions.md) of this work.
+
 ## The test
 
-`tests/client/test_source_equivalence.py` draws a cohort and a model, and changes them in one of 16 ways. It scores each through 13 kinds of
-source, with all four settings of the two options, against an outcome that the change alone determines. On 0.4.0, 13 of the 16 fail.
+`tests/client/test_source_equivalence.py` draws a cohort and a model, and changes them in one of 17 ways. It scores each through 13 kinds of
+source, with all four settings of the two options, against an outcome that the change alone determines. On 0.4.0, 13 of the first 16 failed.
 It also showed that `multiply` reported a shape for a `Matrix`, where a path got the differing names.
 
 ## Costs

@@ -7,7 +7,7 @@
 **Cause.** Only tables read these options.
 
 **Fix.** `ignore_columns` applies to every format, before the values are converted. An `id_column` that denotes a column of an
-array is refused. Any other name is accepted, because an option also serves the tables of its batch. So is `skip_rows`, since only
+array is refused. A name that cannot denote one is accepted, because an option also serves the tables of its batch. So is `skip_rows`, since only
 text has lines.
 
 **Cost.** The first version listed every column, which exhausted memory for a corrupt header's width. An existing test showed it.

@@ -6,6 +6,6 @@
 
 **Cause.** The export's index was renamed to `feature (not logistic)`, and four places knew only `feature`.
 
-**Fix.** They share `is_feature_id_name`, which accepts any mark in parentheses.
+**Fix.** They share `is_feature_id_name`, which accepts that mark.
 
 **Tests.** `test_exported_mark_keeps_numeric_feature_names` in `tests/client/test_absent_names.py`.

@@ -9,10 +9,10 @@
 **Fix.** The dictionary is converted to text first. Types other than text, integers, decimals and dates get the text that a wide
 table gives them.
 
-**Same mistake.** UUIDs, in long tables and in wide Parquet files, and pandas columns of mixed integers and text.
+**Same mistake.** UUIDs, in long tables and in wide Parquet files. A pandas column of mixed types is refused by its name.
 
 **Cost.** pyarrow 21 is now the minimum. A long table's boolean and timestamp labels are spelled as a wide table's: `True`, and no
 fraction of zeros.
 
 **Tests.** `test_polars_categories_are_codes` in `tests/formats/test_long_tables.py`; `test_uuids_are_ids_in_any_table` in
-`tests/formats/test_long_tables.py`; `test_codes_of_mixed_types_are_text` in `tests/formats/test_long_tables.py`.
+`tests/formats/test_long_tables.py`; `test_numbers_that_may_have_lost_zeros_are_refused` in `tests/formats/test_long_tables.py`.

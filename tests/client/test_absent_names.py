@@ -113,7 +113,13 @@ def test_ignore_columns_resolves_a_near_match(client, is_long):
 
 @pytest.mark.parametrize(
     ("names", "row_ids"),
-    [(["0042"], ["042"]), (["250.00"], ["250.0"]), (["4111", "0389"], ["04111"]), (["co", "CO"], ["CO"])],
+    [
+        (["0042"], ["042"]),
+        (["250.00", "401.90"], ["250.000"]),
+        (["100"], ["1"]),
+        (["4111", "0389"], ["04111"]),
+        (["co", "CO"], ["CO"]),
+    ],
     ids=str,
 )
 def test_distinct_codes_are_no_near_match(client, names, row_ids):
@@ -268,3 +274,11 @@ def test_command_line_keeps_the_spelling_of_a_code():
     texts = ("ignore_columns=250.00,1e+05", "ignore_columns=3", "partition_columns=a", "partition_columns=b")
     expected = {"ignore_columns": ["250.00", "1e+05", 3], "partition_columns": ["a", "b"]}
     assert _parse_reader_options(None, None, texts) == expected
+
+
+@pytest.mark.parametrize("codes", [("428", "428.0"), ("G30..", "g30.."), ("NA", "K")], ids=str)
+def test_code_that_another_model_lists_is_no_second_spelling(client, tmp_path, codes):
+    cells = pd.DataFrame({"patient_id": ["p1", "p2", "p1"], "code": [*codes, "V58"], "value": 1})
+    models = {str(index): pd.Series({code: 10, "V58": 1}) for index, code in enumerate(codes)}
+    assert not client.run_batch({"a": cells}, models, tmp_path, features_options=LONG, **BOTH).failures
+    assert [np.load(tmp_path / f"a__{name}.npy").ravel().tolist() for name in models] == [[11, 0], [1, 10]]

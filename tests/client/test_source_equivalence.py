@@ -33,6 +33,7 @@ NEAR_NAMES = {
     "decomposed": ("ho\u0308he", "h\u00f6he"),
     "float": ("50912.0", "50912"),
     "exponent": ("1e+05", "100000"),
+    "lost_decimals": ("250.1", "250.10"),
     "lost_zeros": ("42", "042"),
 }
 CHANGES = ["none", "padded", "absent", "unlisted", "other_zeros", "id_name", "blank_id", "bare", *NEAR_NAMES]

@@ -35,10 +35,15 @@ def array_source(request, tmp_path):
 @pytest.mark.parametrize("key", ["se", 1])
 def test_ignore_columns_applies_to_any_array(array_source, key):
     source, options = array_source
-    rows, matrix = read_matrix(source, ignore_columns=[key, "name_for_a_table"], **options)
+    rows, matrix = read_matrix(source, ignore_columns=[key], **options)
     assert (rows, matrix.column_names) == ([[1, 3], [4, 6]], ["age", "bmi"])
-    with pytest.raises(InvalidInputError, match="has no column 3"):
-        read_matrix(source, ignore_columns=[3], **options)
+    for absent_key in (3, "sE"):
+        with pytest.raises(InvalidInputError, match=f"has no column {absent_key!r}"):
+            read_matrix(source, ignore_columns=[absent_key], **options)
+
+
+def test_bare_array_accepts_the_names_of_other_tables():
+    assert read_matrix(VALUES, ignore_columns=["1", "site"])[0] == [[1, 3], [4, 6]]
 
 
 @pytest.mark.parametrize("key", ["age", 0])
@@ -84,9 +89,13 @@ def create_repeated_entries(request, tmp_path):
     return create
 
 
-@pytest.mark.parametrize("dtype", [np.int8, bool])
-def test_repeated_sparse_entries_do_not_wrap(create_repeated_entries, dtype):
-    source = create_repeated_entries(np.ones(200, dtype))
+def test_repeated_boolean_entries_are_ambiguous(create_repeated_entries):
+    with pytest.raises(InvalidInputError, match=r"boolean cell.*sum_duplicates"):
+        read_matrix(create_repeated_entries(np.ones(3, bool)), value_bits=16)
+
+
+def test_repeated_sparse_entries_do_not_wrap(create_repeated_entries):
+    source = create_repeated_entries(np.ones(200, np.int8))
     with pytest.raises(InvalidInputError, match=r"200.*value_bits"):
         read_matrix(source)
     assert read_matrix(source, value_bits=16)[0] == [[200, 0], [0, 0]]

@@ -59,3 +59,13 @@ def test_marks_of_appended_writes_are_no_part_of_a_label(tmp_path, monkeypatch, 
     (tmp_path / "ids.txt").write_bytes(b"".join(f"{row_id}\n".encode(encoding) for row_id in row_ids))
     assert read_matrix(tmp_path / "a.csv", **options)[1].row_ids == row_ids
     assert read_matrix(np.ones((300, 1)), row_ids=tmp_path / "ids.txt")[1].row_ids == row_ids
+
+
+@pytest.mark.parametrize("encoding", ["cp1252", "utf-16-le"])
+def test_option_files_in_utf8_are_read_beside_another_encoding(tmp_path, encoding):
+    (tmp_path / "a.csv").write_text("Müller,1,\nJäger,3,4\n", encoding)
+    (tmp_path / "names.txt").write_text("age\ngröße\n", "utf-8")
+    (tmp_path / "fill.csv").write_text("feature,median\ngröße,2\n", "utf-8")
+    options = {"column_names": tmp_path / "names.txt", "fill_missing": tmp_path / "fill.csv"}
+    rows, matrix = read_matrix(tmp_path / "a.csv", encoding=encoding, header=False, **options)
+    assert (rows, matrix.column_names) == ([[1, 2], [3, 4]], ["age", "größe"])

@@ -155,3 +155,12 @@ def test_space_delimited_row_of_missing_values_is_a_row(read_text, row):
     assert (
         read_text(f"{content}\n \n", skip_empty_rows=False, **options)[0] == frame.fillna(9).values.tolist()
     )
+
+
+@pytest.mark.parametrize("id_name", ["feature", "patient_id"])
+def test_quoted_title_above_a_header_with_an_id_name(read_text, id_name):
+    assert read_text(f'"Model v3"\n"{id_name}","risk"\n"age",2\n')[0] == [[2]]
+
+
+def test_feature_with_a_suffix_holds_values(read_text):
+    assert read_text("Feature (a),feature (b)\n1,2\n")[0] == [[1, 2]]

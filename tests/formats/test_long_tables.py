@@ -166,9 +166,24 @@ def test_polars_categories_are_codes(dtype):
     assert read_matrix(pl.from_pandas(CELLS).cast({"code": dtype}), **LONG)[0] == [[0, 0], [7, 5]]
 
 
-def test_codes_of_mixed_types_are_text():
-    matrix = read_matrix(CELLS.assign(code=["V10", 486, 486]), **LONG)[1]
-    assert matrix.column_names == ["486", "V10"]
+@pytest.mark.parametrize("name", ["patient", "code"])
+@pytest.mark.parametrize("labels", [["V10", 486, 42], ["V10", 250.1, 401.9], [1.5, 250.1, 401.9]], ids=str)
+def test_numbers_that_may_have_lost_zeros_are_refused(name, labels):
+    with pytest.raises(InvalidInputError, match=f"(mixes types|floats) in '{name}'"):
+        read_matrix(CELLS.assign(**{name: pd.Series(labels, dtype=object)}), **LONG)
+
+
+def test_paddings_of_a_code_are_one_code(store_cells):
+    rows, matrix = read_matrix(store_cells(CELLS.assign(code=["b", "Z  ", "Z"])), **LONG)
+    assert (rows, matrix.column_names) == ([[0, 0], [7, 5]], ["Z", "b"])
+
+
+def test_number_in_ignore_columns_is_a_code_only_if_it_is_no_index(store_cells):
+    cells = CELLS.assign(code=[2, 50, 50])
+    with pytest.raises(InvalidInputError, match="ignore_columns='2'"):
+        read_matrix(store_cells(cells), ignore_columns=2, **LONG)
+    for key, names in (("2", ["50"]), (50, ["2"])):
+        assert read_matrix(store_cells(cells), ignore_columns=key, **LONG)[1].column_names == names
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ its place, because that would be a guess: the pair is refused, and ignore_column
 
 import re
 import unicodedata
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Container, Iterable, Sequence
 from decimal import Decimal
 
 from privmm.chunks.labels import Axis
@@ -14,8 +14,7 @@ from privmm.client.formats.names import NULL_SPELLINGS, format_names, remove_inv
 from privmm.errors import FailureKind, InvalidInputError
 
 _FLOAT_PATTERN = re.compile(r"-?[0-9]+\.0|-?[0-9](\.[0-9]+)?e\+[0-9]{1,2}")
-"""As codes, 250.0 and 250.00 differ, so only the one zero that a float has is removed."""
-_PADDING_PATTERN = re.compile(r"0+(?=[0-9]+(\.[0-9]+)?$)")
+_NUMBER_PATTERN = re.compile(r"0*([0-9]+)(?:(\.[0-9]+?)0*)?")
 
 
 def check_unread_names(features: Axis, row_ids: Sequence[str], allows_absent_features: bool = False) -> None:
@@ -33,9 +32,16 @@ def check_unread_names(features: Axis, row_ids: Sequence[str], allows_absent_fea
 
 
 def check_absent_names(
-    features: Axis, weights: Axis, intercept: str | None, allows_absent_features: bool
+    features: Axis,
+    weights: Axis,
+    intercept: str | None,
+    allows_absent_features: bool,
+    used_columns: Container[str] = (),
 ) -> None:
-    """Refuse a name that only one side has, and whose term would be 0, unless it is truly absent."""
+    """Refuse a name that only one side has, and whose term would be 0, unless it is truly absent.
+
+    `used_columns` are the names that any model of the batch lists, so each is a code in its own right.
+    """
     names, row_ids = features.labels or (), weights.labels or ()
     check_unread_names(features, row_ids, allows_absent_features)
     id_set = set(row_ids)
@@ -45,14 +51,17 @@ def check_absent_names(
             f"The weights list {pairs[0][1]!r}, but intercept is {intercept!r}. Use one spelling in both.",
             kind=FailureKind.DIFFERENT_NAMES,
         )
-    if features.is_long_table and (null_codes := sorted(NULL_SPELLINGS.intersection(unlisted_names))):
+    # In a long table, some rows may have a null, or another spelling of a name that other rows match.
+    unknown_codes = (
+        [name for name in unlisted_names if name not in used_columns] if features.is_long_table else []
+    )
+    if null_codes := sorted(NULL_SPELLINGS.intersection(unknown_codes)):
         raise InvalidInputError(
             f"The features have rows with a missing code ({format_names(null_codes)}). Fill it in or remove "
             "the rows, or list that text in ignore_columns to leave them out.",
             kind=FailureKind.DIFFERENT_NAMES,
         )
-    # In a long table, some rows may have the other input's spelling of a name, and others another.
-    pairs = _find_near_names(unlisted_names, id_set if features.is_long_table else absent_ids)
+    pairs = _find_near_names(unlisted_names, absent_ids) or _find_near_names(unknown_codes, id_set)
     if weights.is_long_table and not pairs:
         pairs = _find_near_names(names, absent_ids)
     pairs += _find_unpadded_names(unlisted_names, absent_ids, names)
@@ -83,15 +92,21 @@ def _find_near_names(names: Collection[str], other_names: Collection[str]) -> li
     return [(name, other) for name in names if (other := others_by_spelling.get(_fold_spelling(name)))]
 
 
+def _remove_padding(name: str) -> str:
+    """Return what a column of numbers keeps of `name`: 42 of 042, and 250.1 of 250.10."""
+    match = _NUMBER_PATTERN.fullmatch(name)
+    return match[1] + (match[2] or "") if match else name
+
+
 def _find_unpadded_names(
     names: Collection[str], other_names: Collection[str], all_names: Iterable[str]
 ) -> list[tuple[str, str]]:
-    """Pair each of `names` with one of `other_names` that has leading zeros, and is otherwise the same.
+    """Pair each of `names` with one of `other_names` that has further zeros, and is otherwise the same.
 
-    If any of `all_names`, the whole axis of `names`, has a leading zero, no integer column has lost them.
+    If any of `all_names`, the whole axis of `names`, has such a zero, no column of numbers has lost them.
     """
-    padded_names = sorted(filter(_PADDING_PATTERN.match, other_names))
-    if not (names and padded_names) or any(map(_PADDING_PATTERN.match, all_names)):
+    padded_names = sorted(name for name in other_names if _remove_padding(name) != name)
+    if not (names and padded_names) or any(_remove_padding(name) != name for name in all_names):
         return []
-    padded_by_number = {_fold_spelling(_PADDING_PATTERN.sub("", name, 1)): name for name in padded_names}
+    padded_by_number = {_fold_spelling(_remove_padding(name)): name for name in padded_names}
     return [(name, other) for name in sorted(names) if (other := padded_by_number.get(_fold_spelling(name)))]

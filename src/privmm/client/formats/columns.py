@@ -153,24 +153,22 @@ def select_columns(
 def select_array_columns(reader: MatrixReader, options: ReadSettings) -> None:
     """Apply ignore_columns to an array or a container, and refuse an id_column that is one of its columns.
 
-    Any other name may be meant for the tables of the same batch.
+    A name that cannot denote one of its columns may be meant for the tables of the same batch.
     """
-    names = reader.column_names or []
-
-    def find_columns(option_name: str) -> set[int]:
-        keys = [key for key in convert_to_list(options.get(option_name)) if key is not False]
-        matched_names = set(map(normalize_name, names)) if keys else ()
-        keys = [key for key in keys if not isinstance(key, str) or normalize_name(key) in matched_names]
-        return {
-            _find_column(reader.description, names, option_name, key, reader.column_count) for key in keys
-        }
-
-    if find_columns("id_column"):
+    names, id_column = reader.column_names or [], options.get("id_column")
+    is_index = isinstance(id_column, Integral) and id_column is not False
+    if is_index or (isinstance(id_column, str) and id_column in names):
         raise InvalidInputError(
             f"id_column is for tables, which {reader.description} is not. Remove it, pass the IDs in "
             "row_ids, and list their column in ignore_columns."
         )
-    if ignored := find_columns("ignore_columns"):
+    keys = [
+        key for key in options.get("ignore_columns") or () if key in names or key not in reader.unread_names
+    ]
+    keys = [key for key in keys if names or str(key).isdecimal()]
+    if ignored := {
+        _find_column(reader.description, names, "ignore_columns", key, reader.column_count) for key in keys
+    }:
         reader.ignored_columns, reader.column_count = sorted(ignored), reader.column_count - len(ignored)
         if names:
             reader.column_names = [name for index, name in enumerate(names) if index not in ignored]

@@ -16,6 +16,7 @@ from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader
 from privmm.client.formats.tables import TableLayout, get_arrow_dtype
 from privmm.client.formats.values import IntegerBlock, ValueConverter
+from privmm.errors import InvalidInputError
 
 
 def open_frame(source: Any, options: ReadSettings) -> MatrixReader:
@@ -63,10 +64,7 @@ def open_frame(source: Any, options: ReadSettings) -> MatrixReader:
         return np.ma.array(values, mask=is_missing)
 
     def get_labels(rows: range, column: int) -> Any:
-        cells = get_column(column).array[rows.start : rows.stop]
-        if types[column] == np.dtype(object) and pandas.api.types.infer_dtype(cells) != "string":
-            cells = pandas.Series(cells).map(format_label, na_action="ignore")  # Arrow refuses mixed types.
-        labels = pa.array(cells, from_pandas=True)
+        labels = pa.array(get_column(column).array[rows.start : rows.stop], from_pandas=True)
         return labels.combine_chunks() if isinstance(labels, pa.ChunkedArray) else labels
 
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
@@ -74,6 +72,13 @@ def open_frame(source: Any, options: ReadSettings) -> MatrixReader:
             rows = range(start, min(start + layout.batch_row_count, len(frame)))
             yield layout.convert_batch(converter, rows, partial(get_values, rows), partial(get_labels, rows))
 
+    for name, column in reader.label_indexes.items():
+        is_mixed = pandas.api.types.infer_dtype(get_column(column)).startswith("mixed")
+        if is_mixed and len(set(map(type, get_column(column).dropna()))) > 1:
+            raise InvalidInputError(
+                f"{description} mixes types in {name!r}, whose numbers may have lost zeros. "
+                "Read that column as text, with dtype=str."
+            )
     reader.has_default_index = not levels and reader.id_index is None
     if has_default_names:
         reader.column_names = DefaultNames(reader.column_names or ())

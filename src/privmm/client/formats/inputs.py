@@ -3,6 +3,7 @@
 import math
 import os
 from contextlib import ExitStack, suppress
+from functools import partial
 from typing import Any, BinaryIO, Unpack
 
 import numpy as np
@@ -33,6 +34,7 @@ from privmm.client.formats.suffixes import (
     get_suffix,
     parse_location,
 )
+from privmm.client.formats.text.decoding import read_option_file
 from privmm.client.formats.values import MAX_FRACTIONAL_BITS, MAX_VALUE_BITS, FloatConverter, ValueConverter
 from privmm.errors import FailureKind, InvalidInputError
 
@@ -137,15 +139,19 @@ def _remove_ignored_names(reader: MatrixReader, options: ReadSettings) -> None:
 def read_fill_value(value: Any, encoding: str | None = None) -> FillValue:
     """Like `parse_fill_value`, but `value` may also be the path of a table."""
     if isinstance(value, str | os.PathLike) and get_suffix(value):
-        with open_source(value, converter=FloatConverter(), is_weights=True, encoding=encoding) as table:
-            rows = [row for block in table.iterate_blocks(1024) for row in block.tolist()]
-        if table.row_ids is None or table.column_count != 1 or table.refusals.unproven_columns:
-            raise InvalidInputError(
-                f"fill_missing needs a header of text, a column of names and one of numbers in {value}."
-            )
-        check_unique_names(table.row_ids, "name in fill_missing")
-        value = {name: number for name, [number] in zip(table.row_ids, rows, strict=True)}
+        value = read_option_file(partial(_read_fill_table, value), encoding)
     return parse_fill_value(value)
+
+
+def _read_fill_table(path: Any, encoding: str | None) -> dict[str, float]:
+    with open_source(path, converter=FloatConverter(), is_weights=True, encoding=encoding) as table:
+        rows = [row for block in table.iterate_blocks(1024) for row in block.tolist()]
+    if table.row_ids is None or table.column_count != 1 or table.refusals.unproven_columns:
+        raise InvalidInputError(
+            f"fill_missing needs a header of text, a column of names and one of numbers in {path}."
+        )
+    check_unique_names(table.row_ids, "name in fill_missing")
+    return {name: number for name, [number] in zip(table.row_ids, rows, strict=True)}
 
 
 def _open_object(source: Any, options: ReadSettings) -> MatrixReader:

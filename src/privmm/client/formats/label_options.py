@@ -2,10 +2,12 @@
 
 import io
 import os
+from functools import partial
 from typing import Any
 
 import numpy as np
 
+from privmm.client.formats.locations import Location
 from privmm.client.formats.names import (
     DefaultNames,
     check_label_count,
@@ -15,7 +17,7 @@ from privmm.client.formats.names import (
 from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.source import MatrixReader, translate_read_errors
 from privmm.client.formats.suffixes import parse_location
-from privmm.client.formats.text.decoding import decode_stream, remove_byte_order_marks
+from privmm.client.formats.text.decoding import decode_stream, read_option_file, remove_byte_order_marks
 from privmm.errors import InvalidInputError
 
 
@@ -50,13 +52,16 @@ def _check_no_own_labels(reader: MatrixReader, name: str) -> None:
         )
 
 
+def _read_lines(location: Location, encoding: str | None) -> list[str]:
+    with location.open_input() as file, translate_read_errors(str(location)):
+        text = remove_byte_order_marks(decode_stream(str(location), file, encoding).read())
+    return [line.strip() for line in io.StringIO(text.strip())]
+
+
 def _read_labels(name: str, value: Any, options: ReadSettings) -> list[str]:
     with translate_read_errors(f"{name}, which must be a sequence, a vector's name or a file"):
         if isinstance(value, str | os.PathLike):
-            location = parse_location(value)
-            with decode_stream(str(location), location.open_input(), options.get("encoding")) as file:
-                text = file.read()
-            value = [line.strip() for line in io.StringIO(remove_byte_order_marks(text).strip())]
+            value = read_option_file(partial(_read_lines, parse_location(value)), options.get("encoding"))
         check_ordered_labels(name, value)
         is_vector, value = len(getattr(value, "shape", (0,))) == 1, list(value)
         if not is_vector or any(isinstance(label, list | np.ndarray) for label in value):

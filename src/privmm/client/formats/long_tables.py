@@ -8,6 +8,7 @@ import itertools
 import re
 from collections.abc import Callable, Collection, Generator, Iterator, Sequence
 from contextlib import ExitStack, closing
+from numbers import Integral
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -70,10 +71,15 @@ class LongTable:
         cache = options.get("cache", {})
         if "labels" not in cache:
             cache["labels"] = self._collect_labels()
-        self._rows, codes, self._cell_count = cache["labels"]
-        ignored_names = {normalize_name(str(key)) for key in convert_to_list(options.get("ignore_columns"))}
-        self._ignored_codes = {code for code in codes if normalize_name(code) in ignored_names}
-        self._columns = _index_labels(codes - self._ignored_codes)
+        self._rows, self._codes, self._cell_count = cache["labels"]
+        codes, keys = set(map(normalize_name, self._codes)), convert_to_list(options.get("ignore_columns"))
+        for key in keys:
+            if isinstance(key, Integral) and int(key) < len(self._unread_names) and str(key) in codes:
+                raise InvalidInputError(
+                    f"{key} is a code of {self._description}, and the index of a column. Remove it from "
+                    f"ignore_columns, or give the code in quotes, as in \"ignore_columns='{key}'\"."
+                )
+        self._columns = _index_labels(codes.difference(normalize_name(str(key)) for key in keys))
 
     def create_reader(self) -> MatrixReader:
         row_ids, names = list(self._rows), list(self._columns)
@@ -191,8 +197,9 @@ class LongTable:
         error = InvalidInputError(
             f"{self._description} changed while it was read.", kind=FailureKind.CHANGED_INPUT
         )
-        unused_codes = {*self._reader.unused_names, *self._ignored_codes}
-        indexes_by_code = self._columns | dict.fromkeys(unused_codes, -1)
+        used_columns = self._columns | dict.fromkeys(self._reader.unused_names, -1)
+        indexes_by_code = {code: used_columns.get(normalize_name(code), -1) for code in self._codes}
+        unused_codes = [code for code, index in indexes_by_code.items() if index < 0]
         for (row_ids, codes), values in self._read_cells(converter, unused_codes):
             try:
                 columns = _find_indexes(codes, indexes_by_code)

@@ -16,7 +16,7 @@ TOTAL_ROW_IDS = frozenset({"total", "totals", "total:", "grand total", "sum"})
 """In lower case."""
 FLOAT_ID_PATTERN = re.compile(r"-?\d+\.0+|-?\d(\.\d+)?[eE]\+\d+")
 """How pandas, R and spreadsheets write an integer that they hold as a float."""
-_FEATURE_ID_NAME_PATTERN = re.compile(r"feature( \(.*\))?", re.IGNORECASE)
+_FEATURE_ID_NAME_PATTERN = re.compile(r"(?i:feature)|feature \(not \w+\)")
 _FEATURE_LIST_NAME_PATTERN = re.compile(r"(feature|variable|covariate)(.?(name|id))?", re.IGNORECASE)
 
 
@@ -36,7 +36,7 @@ def format_label(label: object) -> str:
 
 
 def is_feature_id_name(name: str) -> bool:
-    """Return whether `name` is `feature`, which `export_weights` may follow with a mark in parentheses."""
+    """Return whether `name` is `feature`, which `export_weights` may follow with `(not logistic)`."""
     return bool(_FEATURE_ID_NAME_PATTERN.fullmatch(name))
 
 

@@ -88,8 +88,13 @@ def _sum_duplicates(matrix: Any) -> Any:
     rows.sum_duplicates()
     if rows.nnz == matrix.nnz:
         return rows
+    if matrix.dtype == bool:
+        raise InvalidInputError(
+            "The sparse matrix repeats a boolean cell, which is 1 or a count. Call sum_duplicates() for 1, "
+            "or create the matrix from integers for counts."
+        )
     entries = matrix.tocoo(copy=True)
     entries.data = entries.data.astype(np.longdouble)  # Its significand has at least 64 bits.
     rows = entries.tocsr()
-    is_integer = matrix.dtype.kind in "biu" and (np.abs(rows.data) < 2.0**63).all()
+    is_integer = matrix.dtype.kind in "iu" and (np.abs(rows.data) < 2.0**63).all()
     return rows.astype(np.int64 if is_integer else np.float64)

@@ -1,6 +1,6 @@
 """The alignment of a model's weights with features, with an intercept and names that only one side lists."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import Any
 
 import numpy as np
@@ -27,7 +27,9 @@ def remove_intercept(rows: Axis, intercept: str | None) -> Axis:
     return rows._replace(labels=tuple(row_id for row_id in rows.labels if row_id != intercept))
 
 
-def check_labels(columns: Axis, rows: Axis, scoring: ScoringOptions) -> bool:
+def check_labels(
+    columns: Axis, rows: Axis, scoring: ScoringOptions, used_columns: Container[str] | None = None
+) -> bool:
     """Raise each refusal that depends on a cohort's own axis, and return whether the match is by name.
 
     Weights are aligned with a layout that serves many cohorts, and knows only their names. `rows` lack the
@@ -35,7 +37,9 @@ def check_labels(columns: Axis, rows: Axis, scoring: ScoringOptions) -> bool:
     """
     is_by_name, names, row_ids = is_matched_by_name(columns, rows), columns.labels or (), rows.labels or ()
     if is_by_name and (scoring.missing_features or scoring.missing_weights):
-        check_absent_names(columns, rows, scoring.intercept, bool(scoring.missing_features))
+        check_absent_names(
+            columns, rows, scoring.intercept, bool(scoring.missing_features), used_columns or ()
+        )
     elif is_by_name or (names and not scoring.match_by_position):
         check_unread_names(columns, row_ids)
     if not scoring.missing_features:

@@ -3,10 +3,12 @@
 import codecs
 import io
 import json
-from typing import Any, TextIO
+from collections.abc import Callable
+from typing import Any, TextIO, TypeVar
 
 from privmm.errors import FailureKind, InvalidInputError
 
+_Content = TypeVar("_Content")
 _BUFFER_SIZE_BYTES = 1 << 20
 _BYTE_ORDER_MARK = "\ufeff"
 _ENCODED_MARKS = (codecs.BOM_UTF8, codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE, codecs.BOM_UTF32_BE)
@@ -27,6 +29,16 @@ def decode_stream(description: str, source: Any, encoding: str | None) -> TextIO
             kind=FailureKind.UNREADABLE,
         )
     return io.TextIOWrapper(stream, encoding or "utf-8")
+
+
+def read_option_file(read: Callable[[str | None], _Content], encoding: str | None) -> _Content:
+    """A file that an option names is rarely from the input's writer, so UTF-8 precedes their `encoding`."""
+    try:
+        return read(None)
+    except InvalidInputError as error:
+        if not encoding or error.kind is not FailureKind.UNREADABLE:
+            raise
+    return read(encoding)
 
 
 def remove_byte_order_marks(lines: str) -> str:

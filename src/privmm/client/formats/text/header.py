@@ -156,7 +156,8 @@ def _check_text_header(
         is_r_table = title.starts_with_quote and header.starts_with_quote
         has_final_delimiter = title.cells[len(header.cells) :] == [""]
         may_be_row = is_r_table or has_final_delimiter or NULL_SPELLINGS & {*header.cells}
-        if has_same_width or (is_adjacent and may_be_row):
+        names_ids = is_id_name(header.cells[0]) or is_feature_id_name(header.cells[0])
+        if has_same_width or (is_adjacent and may_be_row and not names_ids):
             raise InvalidInputError(
                 f"{description}, line {title.line_number} may be the header, and so may line "
                 f"{header.line_number} ({format_names(header.cells)}), which has no number. Set "
