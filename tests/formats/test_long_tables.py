@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from privmm.client.formats import long_tables, spools
+from privmm.client.formats import long_tables, spools, tables
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
@@ -207,3 +207,9 @@ def test_repeated_header_is_no_patient_with_an_unused_code(tmp_path, long):
     (path := tmp_path / "a.csv").write_text("patient,code,value\n0,b,1\npatient,code,value\n1,b,2\n")
     with pytest.raises(InvalidInputError, match="repeated header"):
         read_matrix(path, long=long, used_columns={"b"})
+
+
+def test_ids_whose_type_changes_between_batches_are_refused(monkeypatch):
+    monkeypatch.setattr(tables, "_MAX_BATCH_ROW_COUNT", 2)
+    with pytest.raises(InvalidInputError, match="mixes types in 'patient'"):
+        read_matrix(CELLS.assign(patient=[5, 6, "005"]), **LONG)
