@@ -18,7 +18,7 @@ from privmm.metadata.etcd.gateway import (
     ALL_KEYS,
     EtcdError,
     EtcdGateway,
-    RangeReply,
+    KeyValue,
     decode_key,
     ignore_missing_revision,
 )
@@ -37,18 +37,13 @@ async def verify_copy(gateway: EtcdGateway, url: str, voter_url: str) -> None:
     A running voter counts keys in its memory, so its count includes those that damage has hidden on its disk.
     A hidden overwrite changes only a key's revision. A voter with that damage exits when it reads the key.
     """
-    await verify_database(gateway, url)
-    request = {**ALL_KEYS, "count_only": True}
-    copy = await gateway.post(url, "kv/range", request | {"serializable": True}, RangeReply)
-    request["revision"] = copy.header.revision
-    original = await gateway.post(voter_url, "kv/range", request, RangeReply)
-    if copy.count < original.count:
-        raise CorruptRecordError(f"the copied etcd database has {copy.count} of {original.count} records")
-    options = {"revision": copy.header.revision, "keys_only": True}
-    copied_keys = [
-        item async for item in read_items(_create_reader(gateway, url), serializable=True, **options)
-    ]
-    if copied_keys != [item async for item in read_items(_create_reader(gateway, voter_url), **options)]:
+    read_copy, read_voter = _create_reader(gateway, url), _create_reader(gateway, voter_url)
+    revision = (await read_copy({**PROBE_READ, "serializable": True})).header.revision
+    copied_keys = await verify_database(gateway, url, revision)
+    count = (await read_voter({**ALL_KEYS, "count_only": True, "revision": revision})).count
+    if len(copied_keys) < count:
+        raise CorruptRecordError(f"the copied etcd database has {len(copied_keys)} of {count} records")
+    if copied_keys != [item async for item in read_items(read_voter, revision=revision, keys_only=True)]:
         raise CorruptRecordError(f"the copied etcd database differs from that of {voter_url}")
     await _verify_confirmed_writes(gateway, voter_url)
 
@@ -98,14 +93,16 @@ async def _compare_digest(digest: DatabaseDigest, read_voter: PageReader) -> Inc
     return Inclusion.TRANSACTIONS
 
 
-async def verify_database(gateway: EtcdGateway, url: str) -> None:
-    """Raise CorruptRecordError if the member at `url`, which may be a learner, holds a corrupt record."""
-    types = get_record_types()
-    async for item in read_items(_create_reader(gateway, url), serializable=True):
+async def verify_database(gateway: EtcdGateway, url: str, revision: int = 0) -> list[KeyValue]:
+    """Return the keys of the member at `url`, which may be a learner, or raise CorruptRecordError."""
+    types, keys = get_record_types(), []
+    async for item in read_items(_create_reader(gateway, url), serializable=True, revision=revision):
+        keys.append(msgspec.structs.replace(item, value=b""))
         key = decode_key(item.key)
         verify_record(key, item.value)
         if not has_checksum(item.value) and (record_type := types.get(key.partition("/")[0] + "/")):
             _verify_encoding(key, item.value, record_type)
+    return keys
 
 
 async def _verify_confirmed_writes(gateway: EtcdGateway, voter_url: str) -> None:
