@@ -95,6 +95,7 @@ _KINDS_BY_ERRNO = {
     ),
 }
 _TRANSIENT_HTTP_STATUSES = (408, 421, 423, 425, 429)
+_BOTOCORE_NETWORK_ERRORS = ("ConnectionError", "HTTPClientError")
 
 
 def is_denied_or_absent(error: BaseException) -> bool:
@@ -102,6 +103,16 @@ def is_denied_or_absent(error: BaseException) -> bool:
     status = getattr(error, "status", 0)
     is_refused = 400 <= status < 500 and status not in _TRANSIENT_HTTP_STATUSES
     return is_refused or isinstance(error, FileNotFoundError | PermissionError)
+
+
+def is_store_outage(error: BaseException) -> bool:
+    """s3fs and each request wrap the errors of botocore, so the whole chain of causes counts."""
+    if type(error).__module__.startswith("botocore."):
+        response = getattr(error, "response", None) or {}
+        status = response.get("ResponseMetadata", {}).get("HTTPStatusCode")
+        is_unreachable = any(base.__name__ in _BOTOCORE_NETWORK_ERRORS for base in type(error).__mro__)
+        return is_unreachable or status in (*_TRANSIENT_HTTP_STATUSES, 500, 502, 503, 504)
+    return error.__cause__ is not None and is_store_outage(error.__cause__)
 
 
 def classify_error(error: BaseException) -> FailureKind:
@@ -112,7 +123,8 @@ def classify_error(error: BaseException) -> FailureKind:
         return FailureKind.INTERRUPTED
     if isinstance(error, concurrent.futures.CancelledError):
         return FailureKind.CANCELLED
-    # s3fs wraps the errors of botocore.
+    if is_store_outage(error):
+        return FailureKind.STORAGE_UNAVAILABLE
     packages = {type(item).__module__.partition(".")[0] for item in (error, error.__cause__)}
     is_remote = not packages.isdisjoint({"aiohttp", "aiobotocore", "botocore"})
     if (is_remote or isinstance(error, ConnectionError | TimeoutError)) and not is_denied_or_absent(error):

@@ -216,3 +216,12 @@ def test_dry_run_has_the_refusals_that_the_headers_decide(client, suffix, fault)
     arguments = "cohorts", {"m": model}, "scores"
     failures = client.estimate_batch(*arguments, format="parquet", **options).failures
     assert failures and failures == client.run_batch(*arguments, format="parquet", **options).failures
+
+
+@pytest.mark.parametrize("stems", [("data_2023", "data_2024"), ("data_1", "data_2")], ids=str)
+def test_long_cohorts_may_be_numbered_by_year_or_site(client, stems):
+    os.mkdir("cohorts")
+    for stem in stems:
+        Path(f"cohorts/{stem}.csv").write_text("id,code,value\np,x,1\n")
+    options = {"features_options": {"long": "id,code,value"}}
+    assert client.run_batch("cohorts", {"m": pd.Series({"x": 1})}, "scores", **options).succeeded_count == 2

@@ -1,7 +1,7 @@
 """The transfer of a matrix's labels, and their digests."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
@@ -37,8 +37,14 @@ async def write_labels(transport: Transport, matrix_id: str, labels: Labels) -> 
     return tuple(await transport.retry_transfer(lambda: transport.chunks.upload_bytes(matrix_id, data)))
 
 
-async def read_label_bytes(transport: Transport, chunks: Sequence[Chunk]) -> bytes:
-    return await transport.retry_transfer(lambda: transport.chunks.read_bytes(chunks)) if chunks else b""
+async def read_label_bytes(
+    transport: Transport, chunks: Sequence[Chunk], refresh: Callable[[float], Awaitable[None]] | None = None
+) -> bytes:
+    return (
+        await transport.retry_transfer(lambda: transport.chunks.read_bytes(chunks), refresh)
+        if chunks
+        else b""
+    )
 
 
 def decode_labels(data: bytes) -> Labels:

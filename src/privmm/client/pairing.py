@@ -13,7 +13,7 @@ from privmm.chunks.manifests import Manifest, Matrix
 from privmm.client.connection import Connection
 from privmm.client.labels import compute_digest, decode_labels, read_label_bytes
 from privmm.client.matching import get_row_order
-from privmm.client.transport import NotFoundError, create_path
+from privmm.client.transport import NotFoundError, Transport, create_path
 from privmm.client.upload import MAX_BLOCK_BYTES, Upload
 from privmm.errors import InvalidInputError
 from privmm.metadata.records import LabelDigest
@@ -24,7 +24,17 @@ def read_manifest(connection: Connection, matrix_id: str) -> tuple[Manifest, byt
     """Return the manifest of a stored matrix, and the content of its label chunks."""
     manifest = connection.request("GET", create_path("matrices", matrix_id, "manifest"), Manifest)
     connection.schedule(connection.transport.set_coordinators, manifest.coordinators)
-    return manifest, connection.run(read_label_bytes(connection.transport, manifest.row_label_chunks))
+    refresh = partial(_refresh_matrix, connection.transport, matrix_id)
+    return manifest, connection.run(
+        read_label_bytes(connection.transport, manifest.row_label_chunks, refresh)
+    )
+
+
+async def _refresh_matrix(transport: Transport, matrix_id: str, timeout_s: float) -> None:
+    """Raise NotFoundError if the chunks are unreadable because the matrix was deleted or overwritten."""
+    path = create_path("matrices", matrix_id, "manifest")
+    manifest: Manifest = await transport.request("GET", path, Manifest, timeout_s=timeout_s)
+    transport.set_coordinators(manifest.coordinators)
 
 
 class Pairer:
@@ -86,7 +96,8 @@ class Pairer:
             for band_start in range(0, column_count, band_width):
                 columns = (band_start, min(band_start + band_width, column_count))
                 read_band = partial(transport.chunks.read_region, manifest.chunks, (0, row_count), columns)
-                band = self._connection.run(transport.retry_transfer(read_band))
+                refresh = partial(_refresh_matrix, transport, b.id)
+                band = self._connection.run(transport.retry_transfer(read_band, refresh))
                 for row in range(0, row_count, height):
                     for column in range(0, band.shape[1], width):
                         values = band[order[row : row + height], column : column + width]

@@ -16,8 +16,8 @@ SPARK_PART_PATTERN = re.compile(
 )
 """The separator is a dot if the write has partition keys."""
 _NUMBERED_PART_PATTERN = re.compile(r"(part[.-])([0-9]{1,9})(\.[a-z].*)")
-_WRITER_NAME_PATTERN = re.compile(rf"(part[.-]|data_)[0-9]+\b.*|([0-9a-f]{{32}}|{UUID})-[0-9]+\..*")
-"""The default names of Spark, Dask, Arrow and DuckDB."""
+_WRITER_NAME_PATTERN = re.compile(rf"(part[.-]|data_|[0-9a-f]{{32}}-|{UUID}-)(?P<number>[0-9]+)\b.*")
+"""The default names of Spark, Dask, Arrow and DuckDB. Each counts from 0, unlike years or sites."""
 _MIN_YEAR = 1900
 
 
@@ -31,9 +31,12 @@ def _match_series(names: Collection[str]) -> list[re.Match[str]]:
 
 def check_whole_tables(directory: Location, names: list[str]) -> None:
     """Refuse the parts of a long table as inputs of their own. Each may have some of an ID's cells."""
-    if len(part_names := list(filter(_WRITER_NAME_PATTERN.fullmatch, names))) > 1:
+    numbers = {
+        name: int(match["number"]) for name in names if (match := _WRITER_NAME_PATTERN.fullmatch(name))
+    }
+    if len(numbers) > 1 and 0 in numbers.values():
         raise InvalidInputError(
-            f"{directory} holds the parts of one long table, such as {min(part_names)!r}, and each would "
+            f"{directory} holds the parts of one long table, such as {min(numbers)!r}, and each would "
             "give a part of a score. Pass the directory above it, or rename files that are separate tables."
         )
 

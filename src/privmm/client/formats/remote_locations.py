@@ -21,7 +21,7 @@ import fsspec.asyn
 
 from privmm.client.formats.locations import FileStatus, Location, create_temporary_name
 from privmm.client.formats.parallel import map_in_threads, replace_default_executor
-from privmm.errors import FailureKind, InvalidInputError, is_denied_or_absent
+from privmm.errors import FailureKind, InvalidInputError, is_denied_or_absent, is_store_outage
 
 REQUEST_SIZE_BYTES = 8 << 20
 """A sequential read stays four requests ahead. A file of up to two is fetched whole, with no range."""
@@ -249,7 +249,8 @@ class RemoteLocation(Location):
                 f"Cannot write to {self}: {root} does not exist. Create it.", kind=FailureKind.BLOCKED_OUTPUT
             ) from error
         except OSError as error:
-            raise InvalidInputError(f"Cannot write to {error}", kind=FailureKind.BLOCKED_OUTPUT) from error
+            kind = FailureKind.STORAGE_UNAVAILABLE if is_store_outage(error) else FailureKind.BLOCKED_OUTPUT
+            raise InvalidInputError(f"Cannot write to {error}", kind=kind) from error
 
     def create_directory(self) -> None:
         if not self._is_object_store:

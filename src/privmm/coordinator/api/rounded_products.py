@@ -154,17 +154,18 @@ async def run_scans(
     transfer: ChunkTransfer, a: Operand, scans: Sequence[RowScan], budget: ScanBudget
 ) -> None:
     """Read `a` once, and add every row to each scan's check."""
-    inner_indexes, row_units = (
-        np.unique(np.concatenate([scan.inner_indexes for scan in scans])),
-        a.get_units(0),
-    )
+    is_used = np.zeros(a.matrix.shape[1], bool)  # `np.unique` takes over a microsecond for each index.
+    for scan in scans:
+        is_used[scan.inner_indexes] = True
+    inner_indexes, row_units = np.flatnonzero(is_used), a.get_units(0)
     height = 1 + 8 * _TILE_ENTRY_COUNT // max(8, len(inner_indexes))
     for first_row, stop_row in sorted({chunk.rows for chunk in a.matrix.chunks}):
         for start, stop in itertools.pairwise([*range(first_row, stop_row, height), stop_row]):
             rows = np.arange(start, stop)
             integers = await read_entries(transfer, a.matrix, rows, inner_indexes)
             for scan in scans:
-                selected = integers[:, np.searchsorted(inner_indexes, scan.inner_indexes)]
+                positions = await asyncio.to_thread(np.searchsorted, inner_indexes, scan.inner_indexes)
+                selected = await asyncio.to_thread(np.take, integers, positions, 1)
                 tile_height = 1 + _TILE_ENTRY_COUNT // max(scan.weights.values.shape)
                 for offset in range(0, len(rows), tile_height):
                     budget.check_connection()

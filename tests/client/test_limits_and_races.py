@@ -1,0 +1,143 @@
+"""Submissions beside a deletion, and the bounds on a download or a check."""
+
+import asyncio
+import contextlib
+import errno
+
+import botocore.exceptions
+import numpy as np
+import pytest
+
+from privmm import Job, PrivmmError
+from privmm.chunks.transfer import ChunkTransfer
+from privmm.client.formats.spools import translate_temporary_file_errors
+from privmm.client.transport import NotFoundError
+from privmm.errors import ClusterUnavailableError, classify_error
+from privmm.planning.cost_model import FleetSummary
+from privmm.planning.factors import create_factor
+from privmm.planning.planner import Problem, count_product_primes, plan_product
+
+NAMES = ["x", "y"]
+FLEET = FleetSummary(4, 0, 1e11, 1e9, 512 << 20, 1, 2 << 30, worker_cache_bytes=128 << 20)
+
+
+def expect_failure(bug_name, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{bug_name}.md")
+
+
+@pytest.mark.parametrize("method_name", ["read_region", "read_bytes"], ids=["values", "labels"])
+def test_submission_by_name_follows_an_overwrite_during_the_alignment(harness, monkeypatch, method_name):
+    client, other_client = harness.connect(retry_timeout_s=5), harness.connect()
+    client.upload([[1, 2]], name="cohort", column_names=NAMES)
+    old_id = client.upload([[1], [2]], name="model", row_ids=NAMES[::-1]).id
+    read, new_models = getattr(ChunkTransfer, method_name), []
+
+    async def read_collected_chunks(transfer, chunks, *arguments):
+        if transfer is not client._connection.transport.chunks or not chunks[0].id.startswith(old_id):
+            return await read(transfer, chunks, *arguments)
+        if not new_models:
+            options = {"name": "model", "row_ids": NAMES, "overwrite": True}
+            new_models.append(await asyncio.to_thread(other_client.upload, [[3], [4]], **options))
+        raise ClusterUnavailableError("no intact copy")
+
+    monkeypatch.setattr(ChunkTransfer, method_name, read_collected_chunks)
+    assert client.submit("cohort", "model").info.b_id == new_models[0].id
+
+
+@expect_failure("resubmission_of_aligned_pair_fails", NotFoundError)
+def test_same_job_id_returns_an_aligned_job_after_an_input_is_deleted(client):
+    a, b = client.upload([[1, 2]], column_names=NAMES), client.upload([[1], [2]], row_ids=NAMES[::-1])
+    job = client.submit(a, b, job_id="nightly")
+    client.delete(a)
+    assert client.submit(a, b, job_id="nightly") == job
+
+
+@expect_failure("inner_parts_fail_result_bits")
+def test_job_whose_result_bits_save_primes_has_one_inner_part():
+    """The sum of a part may exceed a bound that the whole sum keeps."""
+    inner_count = 20_000
+    prime_count = count_product_primes(inner_count, 16, 16, 35)
+    problem = Problem(create_factor(3000, 16, 1, 1), create_factor(2000, 16, 1, 1), inner_count, prime_count)
+    layout = plan_product(problem, FLEET).layout
+    assert layout.a.part_count == 1 or prime_count == count_product_primes(inner_count, 16, 16, None)
+
+
+@expect_failure("wide_product_chunks_read_repeatedly")
+def test_blocks_of_a_wide_product_download_each_chunk_about_once(harness, client, monkeypatch):
+    harness.finishes_jobs, read_frame, chunk_ids = True, ChunkTransfer.read_frame, []
+
+    async def count_frame(transfer, chunk):
+        if transfer is client._connection.transport.chunks:
+            chunk_ids.append(chunk.id)
+        return await read_frame(transfer, chunk)
+
+    monkeypatch.setattr("privmm.client.job.MAX_BLOCK_BYTES", 8 * 1000)
+    monkeypatch.setattr(ChunkTransfer, "read_frame", count_frame)
+    job = client.submit(client.upload(np.ones((20, 1), int)), client.upload(np.ones((1, 1000), int)))
+    list(job.iterate_blocks())
+    assert len(chunk_ids) <= 2 * len(set(chunk_ids))
+
+
+@expect_failure("stored_products_exceed_client_memory")
+def test_download_of_a_stored_product_fits_client_memory(harness, client, monkeypatch, tmp_path):
+    harness.finishes_jobs, read_rows, sizes_bytes = True, Job._read_rows, []
+
+    async def record_size(job, manifest, rows):
+        sizes_bytes.append((block := await read_rows(job, manifest, rows)).nbytes)
+        return block
+
+    monkeypatch.setattr(Job, "_read_rows", record_size)
+    inputs = {"a": np.ones((1000, 1), int)}, {"m": np.ones((1, 1000), int)}
+    client.run_batch(*inputs, tmp_path / "scores", client_memory=4 << 20)
+    assert max(sizes_bytes) <= 4 << 20
+
+
+def test_scan_sorts_no_inner_indexes_on_the_event_loop(client, monkeypatch):
+    inner_count, calls_on_loop = 5000, []
+
+    def record_calls(name):
+        function = getattr(np, name)
+
+        def call_function(*arguments, **options):
+            with contextlib.suppress(RuntimeError):
+                asyncio.get_running_loop()
+                calls_on_loop.extend([name] * (np.size(arguments[-1]) >= inner_count))
+            return function(*arguments, **options)
+
+        monkeypatch.setattr(np, name, call_function)
+
+    codes = np.zeros((50, inner_count), bool)
+    codes[5] = True  # No row of the coordinator's sample has a code.
+    a, b = client.upload(codes), client.upload(np.full((inner_count, 1), 0.3), fractional_bits=20)
+    monkeypatch.setattr("privmm.coordinator.api.rounding.count_sample_rows", lambda *_: 2)
+    for name in ("unique", "searchsorted"):
+        record_calls(name)
+    client.submit(a, b)
+    assert not calls_on_loop
+
+
+def create_s3_error(status):
+    return botocore.exceptions.ClientError({"ResponseMetadata": {"HTTPStatusCode": status}}, "GetObject")
+
+
+@pytest.mark.parametrize(
+    ("cause", "is_transient"),
+    [
+        *((create_s3_error(status), True) for status in (429, 500, 503)),
+        *((create_s3_error(status), False) for status in (400, 403, 501)),
+        (botocore.exceptions.EndpointConnectionError(endpoint_url="http://store.invalid"), True),
+        (botocore.exceptions.ConnectionClosedError(endpoint_url="http://store.invalid"), True),
+        (botocore.exceptions.NoCredentialsError(), False),
+    ],
+)
+def test_outage_of_a_store_is_transient_through_any_wrapping(cause, is_transient):
+    for _ in range(3):
+        error = OSError("a request failed")
+        error.__cause__, cause = cause, error
+    assert classify_error(cause).is_transient == is_transient
+
+
+def test_full_temporary_directory_is_transient():
+    with pytest.raises(PrivmmError) as caught, translate_temporary_file_errors(1, "wait"):
+        raise OSError(errno.ENOSPC, "No space left on device")
+    assert caught.value.kind.is_transient
