@@ -6,6 +6,6 @@
 
 **Cause.** `result_bits` lowers the prime count on the assumption of one inner part. The planner splits the inner dimension all the same, and a part's sum exceeds the primes.
 
-No fix was attempted, for lack of time. The planner must know that the bound is only declared, and either keep one part or add the primes, also for a cached sharing.
+No fix has been attempted. The planner must know that the bound is only declared, and either keep one part or add the primes, also for a cached sharing.
 
 **Test.** `test_job_whose_result_bits_save_primes_has_one_inner_part` in `tests/client/test_limits_and_races.py`, an expected failure.

@@ -6,6 +6,6 @@
 
 **Cause.** The client reads both manifests to find the reordered copy, before the coordinator sees the `job_id`.
 
-No fix was attempted, for lack of time. The job would have to record the weights that its copy came from, or else other weights would pass for the same submission.
+No fix has been attempted. The job would have to record the weights that its copy came from, or else other weights would pass for the same submission.
 
 **Test.** `test_same_job_id_returns_an_aligned_job_after_an_input_is_deleted` in `tests/client/test_limits_and_races.py`, an expected failure.

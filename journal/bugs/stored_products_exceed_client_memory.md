@@ -6,6 +6,6 @@
 
 **Cause.** Only streamed products and writers draw on that budget.
 
-No fix was attempted, for lack of time. Lower blocks would [download each chunk more often](wide_product_chunks_read_repeatedly.md), so that bug comes first.
+No fix has been attempted. Lower blocks would [download each chunk more often](wide_product_chunks_read_repeatedly.md), so that bug comes first.
 
 **Test.** `test_download_of_a_stored_product_fits_client_memory` in `tests/client/test_limits_and_races.py`, an expected failure.

@@ -6,6 +6,6 @@
 
 **Cause.** A block of rows is lower than a chunk, and each block downloads the whole chunk.
 
-No fix was attempted, for lack of time. The data port can serve a part of a chunk, which the reader would have to request and verify.
+No fix has been attempted. The data port can serve a part of a chunk, which the reader would have to request and verify.
 
 **Test.** `test_blocks_of_a_wide_product_download_each_chunk_about_once` in `tests/client/test_limits_and_races.py`, an expected failure.
