@@ -5,6 +5,15 @@ One file for each design decision: the problem, what was tried, and what failed.
 
 [bugs/](bugs/README.md) has one file for each bug that testers found, and the state of each.
 
+## The rules of 0.5.0
+
+- [A chunk is unlinked only on proof](chunk-deletion.md)
+- [The controller replaces a machine only on evidence about that machine](controller-evidence.md)
+- [A stopped member's writes are those that its replay gives](etcd-replay.md)
+- [One description of an input](input-description.md)
+- [What turns a product into scores](stored-centres.md)
+- [One point and one live key for each name](worker-names.md)
+
 ## The present design
 
 - [The shape of the system](architecture.md)

@@ -8,7 +8,6 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | bug | state |
 |---|---|
 | [values_show_to_workers](values_show_to_workers.md) | Open, except the position of a score beyond `result_bits`, and the refused pairs of a rerun. |
-| [slow_links_miss_2x](slow_links_miss_2x.md) | Open in part: exactly the large machines slow down after the plan. |
 | [loosened_tests](loosened_tests.md) | Open in part: K36, the long runs of the audit. |
 | [intermittent_tests](intermittent_tests.md) | Some tests were only read as possibly intermittent, and are unchanged. |
 | [known_k24_outages_need_operator](known_k24_outages_need_operator.md) | The quota is fixed. The rest are two faults, or have no safe fix. |
@@ -16,19 +15,16 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [lead_vanished_part](lead_vanished_part.md) | Ruled out. |
 | [lead_sqlite_full_disk](lead_sqlite_full_disk.md) | No loss found. |
 | [lead_unsynced_writes](lead_unsynced_writes.md) | No loss found, with the lost writes simulated. |
-| [etcd_restore_readmits_revoked_coordinators](etcd_restore_readmits_revoked_coordinators.md) | Open in part: sole holders and needed voters. A fix of lost chunks caused this. |
+| [etcd_restore_readmits_revoked_coordinators](etcd_restore_readmits_revoked_coordinators.md) | Open in part: until the drain ends, and needed voters. |
 | [slow_follower_link_stalls_jobs](slow_follower_link_stalls_jobs.md) | Open in part: slow only toward the workers, above 30 Mbit/s, one of two coordinators, or a disk that started jobs need. |
 | [lead_sigterm_hangs_batch](lead_sigterm_hangs_batch.md) | The exit is bounded now. The cause of the one hang is unknown. |
-| [netcdf4_functions_crash](netcdf4_functions_crash.md) | Open. An attempt failed. |
 | [serial_revocation_blocks_restart](serial_revocation_blocks_restart.md) | Open. Its fix lost data, and was undone. |
 | [foreign_disk_with_old_list_blocks_start](foreign_disk_with_old_list_blocks_start.md) | Open. Its fix lost data, and was undone. |
-| [applied_index_flip_breaks_cold_start](applied_index_flip_breaks_cold_start.md) | Open. Its fix lost data, and was undone. |
 | [subsecond_job_misses_2x](subsecond_job_misses_2x.md) | Open, in the simulator. An attempt failed. |
 | [lead_main_process_growth](lead_main_process_growth.md) | It slows to about 0.2 MiB a minute. No leak is shown, and no bound. |
 | [repeated_revocation_counts_empty_disk](repeated_revocation_counts_empty_disk.md) | Open in part: a revocation in a coordinator's own files. An attempt failed. |
 | [final_fault_record](final_fault_record.md) | Open, with no expected failure: missed deadlines under overload, and [one late exclusion](../audit.md#the-record-of-500-faults). |
 | [added_coordinator_reuses_live_name](added_coordinator_reuses_live_name.md) | Open in part: the first coordinator is down or frozen. |
-| [stopped_serial_skips_revocation_check](stopped_serial_skips_revocation_check.md) | Open. No fix was tried: it needs a new stored format. |
 | [interrupted_enrollment_uses_names](interrupted_enrollment_uses_names.md) | Open in part: SIGKILL. |
 | [wide_model_refuses_valid_grid](wide_model_refuses_valid_grid.md) | Open in part: three widths in a batch. |
 | [retire_hangs_without_data_links](retire_hangs_without_data_links.md) | Open in part: an open upload. |
@@ -37,6 +33,142 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [evacuation_waits_silently](evacuation_waits_silently.md) | Open in part: the wait cannot be cancelled. |
 | [oversized_weights_resent_for_each_stripe](oversized_weights_resent_for_each_stripe.md) | Open in part: a product that is larger than its inputs. |
 | [busy_shard_accept_queue_stalls_transfers](busy_shard_accept_queue_stalls_transfers.md) | Open. An attempt made it worse. |
+| [known_etcd_losses](known_etcd_losses.md) | Open in part: three cases that the members' files cannot decide. |
+| [hidden_result_of_unfinished_job](hidden_result_of_unfinished_job.md) | Open. |
+| [known_k8_to_k17](known_k8_to_k17.md) | Open, except K11. Each has the bytes of a valid input. |
+| [known_k22_misspelt_names](known_k22_misspelt_names.md) | Open in part: a real misspelling. |
+| [unmarked_model_gets_link](unmarked_model_gets_link.md) | Open. It cannot be detected. |
+| [late_commit_replaces_output](late_commit_replaces_output.md) | Open. No client can prevent it. |
+| [batch_id_joins_other_inputs](batch_id_joins_other_inputs.md) | Open in part. |
+| [equal_batches_pair_parts](equal_batches_pair_parts.md) | Open. |
+| [upgrade_rollback_does_not_start](upgrade_rollback_does_not_start.md) | Open, for a copy without `credential/`. |
+
+## Found in 0.4.0, and in its fixes
+
+- [access_versions_overflow_header](access_versions_overflow_header.md)
+- [adopted_job_gets_reordered_offsets](adopted_job_gets_reordered_offsets.md)
+- [appended_bom_splits_patient](appended_bom_splits_patient.md)
+- [appended_npy_loses_rows](appended_npy_loses_rows.md)
+- [array_ignores_id_column](array_ignores_id_column.md)
+- [batch_id_joins_other_inputs](batch_id_joins_other_inputs.md)
+- [blocked_learner_holds_join_lock](blocked_learner_holds_join_lock.md)
+- [caught_collector_avoids_exclusion](caught_collector_avoids_exclusion.md)
+- [collector_sets_push_timeout](collector_sets_push_timeout.md)
+- [concurrent_run_is_not_retryable](concurrent_run_is_not_retryable.md)
+- [consumer_gets_refused_float32_scores](consumer_gets_refused_float32_scores.md)
+- [consumer_label_refusal_ends_batch](consumer_label_refusal_ends_batch.md)
+- [container_file_loses_link_mark](container_file_loses_link_mark.md)
+- [controller_terminates_unreserved_name](controller_terminates_unreserved_name.md)
+- [coordinator_crash_fails_large_upload](coordinator_crash_fails_large_upload.md)
+- [default_index_stalls_coordinators](default_index_stalls_coordinators.md)
+- [detached_chunk_mount_hides_uploads](detached_chunk_mount_hides_uploads.md)
+- [dry_run_misses_row_id_refusal](dry_run_misses_row_id_refusal.md)
+- [duplicate_controllers_never_release](duplicate_controllers_never_release.md)
+- [duplicate_exit_drops_pending_push](duplicate_exit_drops_pending_push.md)
+- [early_confirmation_is_ignored](early_confirmation_is_ignored.md)
+- [empty_model_scores_zero](empty_model_scores_zero.md)
+- [equal_batches_pair_parts](equal_batches_pair_parts.md)
+- [etcd_default_limit_reported_as_outage](etcd_default_limit_reported_as_outage.md)
+- [expired_coordinator_counts_as_copy](expired_coordinator_counts_as_copy.md)
+- [exported_csv_with_numeric_names_is_refused](exported_csv_with_numeric_names_is_refused.md)
+- [extra_connections_demote_collectors](extra_connections_demote_collectors.md)
+- [failed_collector_keeps_open_cells](failed_collector_keeps_open_cells.md)
+- [failed_token_command_keeps_effects](failed_token_command_keeps_effects.md)
+- [fill_value_is_ambiguous_mark](fill_value_is_ambiguous_mark.md)
+- [first_patient_becomes_header](first_patient_becomes_header.md)
+- [flapping_worker_defers_jobs](flapping_worker_defers_jobs.md)
+- [foreign_store_erases_coordinators](foreign_store_erases_coordinators.md)
+- [forgotten_name_gets_second_point](forgotten_name_gets_second_point.md)
+- [growing_input_is_not_retryable](growing_input_is_not_retryable.md)
+- [hidden_result_of_unfinished_job](hidden_result_of_unfinished_job.md)
+- [http_outage_reported_as_absent](http_outage_reported_as_absent.md)
+- [ignore_columns_drops_data_array_labels](ignore_columns_drops_data_array_labels.md)
+- [input_description_regressions](input_description_regressions.md)
+- [input_metadata_keeps_stale_output](input_metadata_keeps_stale_output.md)
+- [k101_old_host_recovers_second_cluster](k101_old_host_recovers_second_cluster.md)
+- [k102_restore_counts_silent_holder](k102_restore_counts_silent_holder.md)
+- [killed_join_uses_up_reserve](killed_join_uses_up_reserve.md)
+- [known_etcd_losses](known_etcd_losses.md)
+- [known_k1_copied_damage](known_k1_copied_damage.md)
+- [known_k22_misspelt_names](known_k22_misspelt_names.md)
+- [known_k4_unnoticed_rollback](known_k4_unnoticed_rollback.md)
+- [known_k8_to_k17](known_k8_to_k17.md)
+- [label_whitespace_drops_weight](label_whitespace_drops_weight.md)
+- [late_commit_replaces_output](late_commit_replaces_output.md)
+- [late_list_terminates_joining_machines](late_list_terminates_joining_machines.md)
+- [late_mount_deletes_all_chunks](late_mount_deletes_all_chunks.md)
+- [late_mount_deletes_etcd_logs](late_mount_deletes_etcd_logs.md)
+- [later_part_second_header_is_scored](later_part_second_header_is_scored.md)
+- [lead_intercept_names](lead_intercept_names.md)
+- [lead_k94_reader_changes](lead_k94_reader_changes.md)
+- [lead_trimming_fills_etcd_history](lead_trimming_fills_etcd_history.md)
+- [long_blank_ids_merge_patients](long_blank_ids_merge_patients.md)
+- [long_empty_table_wrong_cause](long_empty_table_wrong_cause.md)
+- [long_float_ids_split_patients](long_float_ids_split_patients.md)
+- [long_polars_categorical_is_refused](long_polars_categorical_is_refused.md)
+- [long_table_parts_scored_as_cohorts](long_table_parts_scored_as_cohorts.md)
+- [long_table_reads_unlisted_codes](long_table_reads_unlisted_codes.md)
+- [long_table_scores_total_row](long_table_scores_total_row.md)
+- [long_text_table_accepts_float_labels](long_text_table_accepts_float_labels.md)
+- [lost_chunk_fails_backup](lost_chunk_fails_backup.md)
+- [lost_exclusion_cannot_be_repeated](lost_exclusion_cannot_be_repeated.md)
+- [lost_lease_reply_ends_controller](lost_lease_reply_ends_controller.md)
+- [lost_upload_is_access_denied](lost_upload_is_access_denied.md)
+- [missing_features_drops_partition_key](missing_features_drops_partition_key.md)
+- [missing_features_drops_plink_sex](missing_features_drops_plink_sex.md)
+- [new_model_recomputes_frames](new_model_recomputes_frames.md)
+- [object_column_is_not_left_out](object_column_is_not_left_out.md)
+- [only_malicious_collectors](only_malicious_collectors.md)
+- [other_cohorts_hide_rejected_input](other_cohorts_hide_rejected_input.md)
+- [packed_consumer_calls_are_unbounded](packed_consumer_calls_are_unbounded.md)
+- [packed_consumer_error_hangs_batch](packed_consumer_error_hangs_batch.md)
+- [packed_csv_gains_header_row](packed_csv_gains_header_row.md)
+- [parquet_dataset_wrong_cause](parquet_dataset_wrong_cause.md)
+- [part_adds_own_centres_to_shared_cohort](part_adds_own_centres_to_shared_cohort.md)
+- [partition_advice_names_wrong_flag](partition_advice_names_wrong_flag.md)
+- [partition_key_scores_as_zero](partition_key_scores_as_zero.md)
+- [progress_report_truncates_duckdb_stream](progress_report_truncates_duckdb_stream.md)
+- [read_error_skips_link_check](read_error_skips_link_check.md)
+- [read_only_disk_keeps_deleted_matrix](read_only_disk_keeps_deleted_matrix.md)
+- [reconcile_ignores_provisioned_workers](reconcile_ignores_provisioned_workers.md)
+- [reconcile_revokes_new_token](reconcile_revokes_new_token.md)
+- [refused_controller_never_exits](refused_controller_never_exits.md)
+- [rerun_with_other_part_count_leaves_jobs](rerun_with_other_part_count_leaves_jobs.md)
+- [restarted_controller_terminates_starting_fleet](restarted_controller_terminates_starting_fleet.md)
+- [restore_adopts_other_clusters_fleet](restore_adopts_other_clusters_fleet.md)
+- [restore_revokes_running_coordinators_by_name](restore_revokes_running_coordinators_by_name.md)
+- [restored_directory_gives_second_point](restored_directory_gives_second_point.md)
+- [resume_adopts_matrices_of_other_precision](resume_adopts_matrices_of_other_precision.md)
+- [resumed_memory_hides_lost_changes](resumed_memory_hides_lost_changes.md)
+- [retained_pieces_exceed_memory](retained_pieces_exceed_memory.md)
+- [retirement_has_no_access_version](retirement_has_no_access_version.md)
+- [revoked_wait_is_retryable](revoked_wait_is_retryable.md)
+- [row_ids_fail_for_arrow_tables](row_ids_fail_for_arrow_tables.md)
+- [s3_directory_bucket_blocks_rerun](s3_directory_bucket_blocks_rerun.md)
+- [s3_empty_listing_page_hides_cohort](s3_empty_listing_page_hides_cohort.md)
+- [s3_lost_completion_ends_batch](s3_lost_completion_ends_batch.md)
+- [s3_unequal_parts_rejected](s3_unequal_parts_rejected.md)
+- [seed_bit_flip_loses_uploads](seed_bit_flip_loses_uploads.md)
+- [shard_fault_excludes_collectors](shard_fault_excludes_collectors.md)
+- [shard_outage_destroys_fleet](shard_outage_destroys_fleet.md)
+- [slurm_exports_host_environment](slurm_exports_host_environment.md)
+- [space_delimited_empty_row_is_dropped](space_delimited_empty_row_is_dropped.md)
+- [sparse_duplicates_wrap](sparse_duplicates_wrap.md)
+- [stale_retry_restores_data_path](stale_retry_restores_data_path.md)
+- [stale_version_stops_new_coordinators](stale_version_stops_new_coordinators.md)
+- [submit_skips_second_header_check](submit_skips_second_header_check.md)
+- [tiny_jobs_starve_mask_writer](tiny_jobs_starve_mask_writer.md)
+- [top_k_exceeds_client_memory](top_k_exceeds_client_memory.md)
+- [trimmed_name_loses_its_term](trimmed_name_loses_its_term.md)
+- [unmarked_model_gets_link](unmarked_model_gets_link.md)
+- [unused_wrong_parts](unused_wrong_parts.md)
+- [upgrade_rollback_does_not_start](upgrade_rollback_does_not_start.md)
+- [uplink_outage_destroys_fleet](uplink_outage_destroys_fleet.md)
+- [upload_across_restore_is_kept_forever](upload_across_restore_is_kept_forever.md)
+- [upload_waits_for_slow_coordinator](upload_waits_for_slow_coordinator.md)
+- [uploaded_bare_weights_skip_text_column](uploaded_bare_weights_skip_text_column.md)
+- [uploaded_long_table_matches_by_position](uploaded_long_table_matches_by_position.md)
+- [utf16_without_bom_wrong_cause](utf16_without_bom_wrong_cause.md)
 
 ## Ended by a redesign in 0.4.0
 
@@ -743,31 +875,24 @@ These entries describe the state at 0.3.3.
 
 These have no script and no test. None lost data.
 
-- With one coordinator down and one etcd member diverged, the healthy coordinator stopped too, until it was restarted.
 - On an empty store, only one of two retired coordinators exited. `recover` on a removed member without a log exits with 0, and starts nothing.
-- Under faults and overload, concurrent batches in three parts with equal file names left a matrix behind, and one that had completed showed as `incomplete`.
 - With a holder down, `credential sync` exits with 1 for a revocation that is already in force.
 - On an overloaded machine, a backup took over 120 s after a short partition, and three new coordinators were not healthy after 150 s.
 - With lasting `stat` errors on a quarter of its files, a coordinator logged unhandled exceptions, and a restore reported missing copies.
-- One corrupt chunk failed a whole backup on SQLite, and the error named only its ID. A restore over 10 Mbit/s left third copies.
+- A restore over 10 Mbit/s left third copies.
 - After a restore that followed the leader's power loss, a job waited 46 s.
 - While an etcd member restarts, `retire` advises another host, although waiting is enough.
-- A Zarr array that was opened before it gained `feature_names` was matched by position.
 - 0.3.3 refuses some comments above rows with IDs and no header, such as `## age,bmi,sbp` and `"# alpha",1,2`. `skip_rows` was not tried on them.
 
 ## Leads that nobody has tried
 
-- **Loss.** A restore counts a corrupt file as a copy, and trusts the status alone while a coordinator is silent.
-- **Wrong answers.** Zarr stores that are neither local nor of fsspec have no check for changes. Outside a batch, a part of a table in S3 may be replaced and restored during its read.
-  A resumed batch may read a `#` line differently after a model is added. A rewrite that removes an open Zarr array's attribute of labels is not compared.
-  The wait for Last-Modified may be skipped for a Zarr store with a chunk dated in the future, and is shared by URLs that differ only in their query.
 - **Hangs.** The probe of the leader's API port reuses its connection, so it misses a port that drops only new ones.
   One stalled disk repeatedly delayed new jobs by 8 s. Repair slowed to 6 chunks a second under load. A recovered job may lend its disk space until its next block.
   Unused masks may be deleted while a pending plan reuses them. A small, needed worker may be paused for lost shares.
   A restart during an open upload may fill nearly full disks.
   After a restore, a worker's half-open connection with a higher epoch may make it ignore the new scheduler.
   A backup may wait 61 s for a silent coordinator before it asks another.
-- **Others.** A part may report success after a suspended run deleted an output that it had replaced. The retirement of a duplicated name. HTTP uploads refuse `.npy` versions 2 and 3.
+- **Others.** The retirement of a duplicated name. HTTP uploads refuse `.npy` versions 2 and 3.
 
 ## Fixes that no tester has tried to break
 

@@ -1,4 +1,4 @@
-"""Simulated cases of docs/known-issues.md. Each expected failure has a control that passes."""
+"""Simulated known issues and limits of speed. Each expected failure has a control that passes."""
 
 from unittest.mock import Mock
 
