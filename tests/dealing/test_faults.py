@@ -409,6 +409,13 @@ def test_a_recipient_gets_the_direct_path_once_for_each_dealing():
     assert worker.direct_tiles == list(range(mesh.sharing.tile_count))
 
 
+def connect_workers(mesh):
+    """Let the time for the first handshakes pass."""
+    mesh.order_share()
+    mesh.run_until_idle()
+    mesh.clock.run_until(lambda: False, 30)
+
+
 def silence_recipients(workers):
     for worker in workers:
         worker.recipient.receive_from_shard = Mock()
@@ -437,8 +444,7 @@ def test_silent_recipients_do_not_keep_the_memory_that_a_later_dealing_needs(
 @pytest.mark.parametrize(("recipient_count", "is_stopped"), [(4, False), (5, True), (20, True)])
 def test_only_an_honest_majority_of_late_recipients_stops_dealing(recipient_count, is_stopped):
     mesh = Mesh(20)
-    mesh.order_share(slice_count=14)
-    mesh.run_until_idle()
+    connect_workers(mesh)
     silence_recipients(recipients := mesh.workers[:recipient_count])
     started_at = mesh.clock.now
     mesh.order_share(recipients, slice_count=14, is_forced=False)
@@ -461,13 +467,34 @@ def test_first_handshakes_get_more_time_than_a_fleet_that_reaches_no_peer(is_con
 
 def test_a_dealing_may_wait_behind_the_shares_of_other_shards():
     mesh = Mesh()
-    mesh.order_share()
-    mesh.run_until_idle()
+    connect_workers(mesh)
     for worker in mesh.workers:
         worker.run_in_thread = lambda function, callback: mesh.call_later(0.6, lambda: callback(function()))
     mesh.order_share(is_forced=False, backlog_s=5)
     mesh.run_until_idle()
     assert not has_stopped_dealing(mesh) and not list_direct_workers(mesh)
+
+
+def test_most_recipients_are_not_late_while_the_shard_is_still_dealing():
+    connect_workers(mesh := Mesh())
+    for worker in mesh.workers:
+        worker.shard_latency_s = 2
+    for _ in range(12):
+        mesh.order_share(is_forced=False)
+        mesh.clock.run_until(lambda: False, 0.5)
+    assert not has_stopped_dealing(mesh)
+
+
+def test_a_slow_dealer_that_is_needed_to_locate_the_liars_is_awaited():
+    mesh = Mesh()
+    for liar in mesh.workers[:2]:
+        liar.change_subshare = flip_bit
+    mesh.workers[2].peer_latency_s = 1.5
+    mesh.order_share(mesh.workers[3:], is_forced=False)
+    mesh.run_until(lambda: not mesh.state.transfers)
+    mesh.clock.run_until(lambda: False, 1.8)
+    assert not any(dealing.failed_count for dealing in mesh.dealings.values())
+    assert not has_stopped_dealing(mesh)
 
 
 def test_late_leases_are_no_failure_of_the_dealers():
@@ -490,8 +517,7 @@ def test_a_recipient_gives_up_even_if_its_timeout_outlasts_a_lease(monkeypatch):
 
 def test_a_stall_of_the_shard_does_not_count_against_the_recipients():
     mesh = Mesh()
-    mesh.order_share()
-    mesh.run_until_idle()
+    connect_workers(mesh)
     mesh.order_share(is_forced=False)
     mesh.run_until_sealed()
     mesh.clock.now += 2

@@ -46,7 +46,7 @@ class DealingState:
         self._stalled_until: dict[Recipient, float] = {}
         """Of the dealers that have left a dealing with a full write buffer. They must also drain it."""
         self._first_dealt_at: dict[Recipient, float] = {}
-        self._is_memory_awaited, self._check_at = False, math.inf
+        self._is_memory_awaited, self._check_at, self._filled_at = False, math.inf, -math.inf
         self._needs_all_spares_until = -math.inf
         """Set when a dealing has failed for more recipients than may be malicious."""
 
@@ -92,7 +92,8 @@ class DealingState:
 
     def finish_tile(self, dealing: Dealing) -> None:
         """All payloads of the earlier tiles have been sent, and those of this one if it is the last."""
-        dealing.tile_deadline = self._actions.get_time() + timeouts.get_tile_timeout(dealing)
+        self._filled_at = self._actions.get_time()
+        dealing.tile_deadline = self._filled_at + timeouts.get_tile_timeout(dealing)
         if len(dealing.macs) == len(dealing.positions):
             self._seal_dealing(dealing.transfer, dealing)
 
@@ -244,7 +245,9 @@ class DealingState:
             if not (sessions := list(dealing.waiting_recipients)):
                 continue
             is_mostly_honest = has_honest_majority(len(sessions), malicious_count)
-            timeout_s = timeouts.get_sealed_timeout(dealing, self._is_memory_awaited, is_mostly_honest)
+            timeout_s = timeouts.get_sealed_timeout(
+                dealing, self._filled_at, self._is_memory_awaited, is_mostly_honest
+            )
             if not dealing.transfer.gate.is_live(wall_time):
                 self.cancel_recipients(dealing, sessions)
             elif now >= dealing.sealed_at + timeout_s:

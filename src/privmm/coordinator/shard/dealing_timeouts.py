@@ -13,8 +13,9 @@ _TILE_TIMEOUT_S = 2.0
 _DEALER_GRACE_S = 0.1
 """A minority of the dealers may make the filling this much longer than the direct path."""
 _MAJORITY_GRACE_S = 1.0
-"""Most recipients may take this much longer than the direct path."""
-_HANDSHAKE_TIMEOUT_S = 10.0
+"""Most recipients may take this much longer than the direct path, from the shard's last dealt tile on.
+Until then its link is busy, and their messages and the dealers' leases queue behind the tiles."""
+_HANDSHAKE_TIMEOUT_S = 30.0
 """For a fleet's first connections. A recipient that completes none reports that much sooner."""
 _FORCED_TIMEOUT_S = 300.0
 """A forced dealing may be slower than the direct path. An honest recipient reports its own failure."""
@@ -45,19 +46,22 @@ def is_filling_late(dealing: Dealing, now: float) -> bool:
     )
 
 
-def get_sealed_timeout(dealing: Dealing, is_memory_awaited: bool, is_mostly_honest: bool) -> float:
+def get_sealed_timeout(
+    dealing: Dealing, filled_at: float, is_memory_awaited: bool, is_mostly_honest: bool
+) -> float:
     """Return the time from the seal until the recipients that still wait get the tiles directly.
 
-    `is_mostly_honest` is about those recipients.
+    `filled_at` is when the shard last dealt a tile. `is_mostly_honest` is about those recipients.
     """
     command, straggler_s = dealing.transfer.command, _STRAGGLER_TIMEOUT_S + _get_share_time(dealing)
     if dealing.majority_s is not None:
         spare_s = _get_dealing_time(dealing) if is_memory_awaited else straggler_s
         return _STRAGGLER_FACTOR * dealing.majority_s + dealing.direct_s + spare_s
+    if not command.is_forced and is_mostly_honest:
+        due_at = filled_at + max(dealing.backlog_s, command.backlog_s) + _MAJORITY_GRACE_S
+        return max(due_at, dealing.connecting_at + _HANDSHAKE_TIMEOUT_S) - dealing.sealed_at
     if not command.is_forced:
-        handshake_s = dealing.connecting_at + _HANDSHAKE_TIMEOUT_S - dealing.sealed_at
-        fleet_s = max(command.backlog_s + _MAJORITY_GRACE_S, handshake_s) if is_mostly_honest else 0.0
-        return max(dealing.backlog_s + _MAJORITY_GRACE_S, fleet_s)
+        return dealing.backlog_s + _MAJORITY_GRACE_S
     if is_memory_awaited and not is_mostly_honest:
         return dealing.backlog_s + straggler_s
     return _FORCED_TIMEOUT_S + _get_share_time(dealing)

@@ -25,6 +25,8 @@ from privmm.worker.peers.roles import PeerNetwork, PeerRole, Timer
 
 _HEDGE_FRACTION, _MIN_HEDGE_S = 0.5, 0.05
 """Once spare dealers could replace all that are awaited, those get this fraction of the time, and this."""
+_MISMATCH_TIMEOUT_S = 6.0
+"""After a mismatch a recipient may need every dealer, and waits at least this long for the last."""
 _IGNORE_S = 600.0
 """A wrong dealer is not asked for this long."""
 
@@ -200,7 +202,8 @@ class Recipient(PeerRole):
         answer_times = (self._answered_at.get(peer.name, 0.0) for peer in dealing.awaited_rows)
         idle_s = now - max(self._connected_at, dealing.started_at, dealing.progressed_at, *answer_times)
         is_stalled = idle_s >= timeout_s and not dealing.is_rebuilding
-        if is_stalled and idle_s >= 2 * timeout_s and dealing.asked_count == len(dealing.dealers):
+        max_idle_s = max(2 * timeout_s, _MISMATCH_TIMEOUT_S if dealing.tried_count else 0.0)
+        if is_stalled and idle_s >= max_idle_s and dealing.asked_count == len(dealing.dealers):
             dealing.awaited_rows.clear()
         is_late, dealing.is_hedging = is_stalled or dealing.is_hedging, False
         self._set_timer(dealing, timeout_s)
