@@ -53,7 +53,6 @@ workers, since 300 take minutes.
 speed falls 2.45x. But the planner still counted 8 cores, and kept R = 5, of which four fifths are masks. A size of machine that is mostly slow now counts as
 the threads that it equals, which gives R = 7 and 1.67x: see `test_slowing_exactly_the_large_half_of_a_fleet_costs_at_most_2x`.
 
-**Still open.** A batch keeps its code, so the miss remains if they slow down after it is planned. A new code would send every share again at each swing.
-`test_slowing_exactly_the_large_half_after_planning_costs_at_most_2x` is an expected failure. The ratios at full size are simulated only.
+**Later.** The miss remained if they slowed down [after the batch was planned](slowed_large_machines_miss_2x.md). The ratios at full size are simulated only.
 
 The plans for 300 workers are unchanged. Their twelve simulations were repeated, and give the figures of docs/scheduling.md: 103, 299 and 1,393 s, and 1.75, 1.82 and 1.83.

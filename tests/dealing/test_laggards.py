@@ -33,3 +33,11 @@ def test_workers_that_reach_no_peer_delay_a_short_batch_by_under_two_seconds(slo
 def test_the_direct_path_replaces_holders_that_take_no_share(fault, slow_count):
     duration_s = simulate_batch(WORKLOADS["cohorts"], "direct", fault, slow_count)[0]
     assert duration_s <= 1.5 * time_healthy_direct_path("cohorts")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the jobs keep the plan for dealing")
+def test_a_long_batch_planned_for_dealing_costs_little_more_without_it():
+    auto_s, direct_s = (
+        simulate_batch(WORKLOADS["wide"], data_path, "silent_peer", 5)[0] for data_path in ("auto", "direct")
+    )
+    assert auto_s <= 1.25 * direct_s
