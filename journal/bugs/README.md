@@ -41,6 +41,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [late_commit_replaces_output](late_commit_replaces_output.md) | Open. No client can prevent it. |
 | [batch_id_joins_other_inputs](batch_id_joins_other_inputs.md) | Open in part. |
 | [equal_batches_pair_parts](equal_batches_pair_parts.md) | Open. |
+| [slow_collectors_short_batch](slow_collectors_short_batch.md) | Open, in the simulator. |
+| [unused_wrong_parts](unused_wrong_parts.md) | Open. |
 | [upgrade_rollback_does_not_start](upgrade_rollback_does_not_start.md) | Open, for a copy without `credential/`. |
 
 ## Found in 0.4.0, and in its fixes
