@@ -13,7 +13,8 @@ A store of 0.4.0 is claimed only by a coordinator whose file shares a writer or 
 **A regression of the first version** (`visitor_claims_upgraded_store`, found by a tester of the fix, a model). A visitor saved the unowned store's policy record, claimed the store at its second start, and locked the owner out for good.
 A file now records that its store had no owner, and then proves nothing.
 
-**Limit.** Until its owner has started once, a store of 0.4.0 cannot refuse a coordinator that has never run, nor any if the store has had no change of access.
+**Limit.** Until its owner has started once, a store of 0.4.0 cannot refuse a coordinator that has not run since its upgrade and knows no access version, nor any if the store has none.
+Refusing the former too stopped the upgrade of clusters from before access versions, which the upgrade tests showed.
 
 The cluster's own store can be the wrong one too. So an erasure is also refused while the disk preserves a chunk, and if a finished erasure of that name did not revoke this certificate.
 

@@ -16,6 +16,7 @@ from privmm.coordinator.silence import HEARTBEAT_INTERVAL_S
 from privmm.deploy.credentials.authority import CertificateAuthority
 from privmm.protocol import messages
 from privmm.protocol.connection import PeerError
+from privmm.protocol.identity import Identity
 from privmm.protocol.specs import WorkerStatus
 from tests.waiting import wait_until_async
 
@@ -26,6 +27,7 @@ EPOCH = 7
 
 def connect_worker(queue, key, account=None):
     session = Mock(key=key, account=account or WorkerAccount(), is_open=True)
+    session.identity = Identity("worker", key, 1, "a1")
     session.account.sessions.append(session)
     queue.table.admit_session(session)
     return session

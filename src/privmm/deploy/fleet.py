@@ -60,11 +60,9 @@ def revoke_identities(deployment: Deployment, client: Client, role: str, names: 
 
 def revoke_worker(deployment: Deployment, client: Client, name: str) -> list[str]:
     """Revoke the keys of `name`, whether the registry or the API has created them. Return the serials."""
-    is_registered = any(item.name == name for item in _list_registered_keys(deployment))
-    serials = revoke_identities(deployment, client, "worker", [name]) if is_registered else []
-    serials += revoke_provisioned_keys(client, [name], time.time())
-    if not serials:
-        raise InvalidInputError(f"no worker is named {name!r}; see `privmm worker list`")
+    serials = revoke_provisioned_keys(client, [name], time.time())
+    if not serials or any(item.name == name for item in _list_registered_keys(deployment)):
+        serials += revoke_identities(deployment, client, "worker", [name])
     return list(dict.fromkeys(serials))
 
 

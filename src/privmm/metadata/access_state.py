@@ -46,8 +46,8 @@ class AccessState(msgspec.Struct, frozen=True, kw_only=True):
     coordinator_names: list[str] = []
     """Their files may hold later changes. The configuration lists only the hosts of etcd."""
     history: AccessHistoryRecord = AccessHistoryRecord()
-    is_store_unowned: bool = False
-    """Whether this copies a store without an AuthorityRecord, which may be another cluster's."""
+    is_store_unowned: bool | None = None
+    """Whether this copies a store without an owner, which may be another cluster's. Unset in 0.4.0."""
     seen_versions: list[str] = []
     """In AUTHORITY_FILE_NAME, the access versions that the cluster directory has seen."""
 

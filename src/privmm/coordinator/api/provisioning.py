@@ -14,7 +14,6 @@ from privmm.coordinator.api.monitoring.cluster_status import describe_workers, r
 from privmm.coordinator.api.operations import RECONNECTION_PERIOD_S
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
-from privmm.coordinator.control.access.revocations import add_revocations
 from privmm.coordinator.control.access.worker_keys import (
     RENEWAL_BATCH_SIZE,
     add_renewals,
@@ -122,9 +121,7 @@ async def revoke_worker_key(call: Call, body: KeyRevocationRequest) -> str:
         is_permitted = record is not None and (is_operator or record.provisioner == call.actor)
         if not (is_permitted or (has_cutoff and is_possible_worker(transaction.catalog, body.name))):
             raise NotFoundError(f"{body.name!r} has no token from {call.actor}")
-        revoke_keys(transaction, body.name, call.actor)
-        if has_cutoff:
-            add_revocations([cutoff], call.actor, transaction)
+        revoke_keys(transaction, body.name, call.actor, cutoffs=[cutoff] if has_cutoff else [])
         if is_operator and record and record.certified_until:
             transaction.put(body.name, record.update(certified_until=0.0))
         return record.serial if record else cutoff.serial

@@ -39,7 +39,7 @@ async def claim_store(config: CoordinatorConfig, catalog: Catalog) -> None:
                 )
         elif policy is None or (is_related and not saved.is_store_unowned):
             transaction.put(POLICY_NAME, AuthorityRecord(common_name=name))
-        elif writer_ids and saved.policy_record and not is_related:
+        elif writer_ids and (saved.history.numbers or saved.is_store_unowned is False) and not is_related:
             raise InvalidInputError(
                 f"the metadata store shares no change with {path}, so it may be another cluster's: "
                 f"{_REMEDY}. If it is right, start another coordinator first, or delete that file"

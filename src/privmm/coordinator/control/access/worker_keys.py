@@ -104,7 +104,9 @@ def list_counted_names(catalog: Catalog, provisioner: str) -> set[str]:
     }
 
 
-def revoke_keys(transaction: Transaction, name: str, actor: str, kept_serial: str = "") -> None:
+def revoke_keys(
+    transaction: Transaction, name: str, actor: str, kept_serial: str = "", cutoffs: Sequence[Revocation] = ()
+) -> None:
     """Revoke the keys and the unused API token of `name` that the cluster knows, except `kept_serial`."""
     catalog, now = transaction.catalog, time.time()
     joins = catalog.get_all(JoinRecord).items()
@@ -118,7 +120,7 @@ def revoke_keys(transaction: Transaction, name: str, actor: str, kept_serial: st
         for serial, expires_at in expiry_times.items()
         if serial not in ("", kept_serial) and not catalog.get(RevocationRecord, serial)
     ]
-    add_revocations(revocations, actor, transaction)
+    add_revocations([*revocations, *cutoffs], actor, transaction)
 
 
 def add_renewals(names: Sequence[str], expires_at: float, actor: str, transaction: Transaction) -> None:
