@@ -14,7 +14,7 @@ A wait is limited by its alternative, which is the time that the direct path nee
 
 | Who is late | Limit | Then |
 |---|---|---|
-| A minority of the dealers, while the dealing fills | The direct time of the shard's open dealings | They leave it, and deal again after ten times its age. |
+| A minority of the dealers, while the dealing fills | The direct time of the shard's open dealings | They leave it, and deal again after ten times that wait. |
 | As many dealers as there are spares, for one recipient | Half of the time that the others took | It asks the spares. |
 | More dealers than that | Twice: 0.5 s and a tenth of the direct time, without a subshare or a handshake. At least 6 s after a mismatch | The recipient asks for the direct path. |
 | The slower half of the recipients | Three times the faster half's time, and their own direct time | They get the tiles directly. |

@@ -550,3 +550,22 @@ def test_dealers_that_have_delayed_a_dealing_return_after_a_pause():
         for worker in mesh.workers:
             worker.is_writable = True
     assert dealer_counts == [16, 16, 20] and not list_direct_workers(mesh)
+
+
+@pytest.mark.parametrize("outage_s", [1, 5])
+def test_an_outage_of_the_shards_link_pauses_no_dealer(outage_s):
+    """The connections recover at different times, as after TCP's backoff."""
+    mesh = Mesh(20)
+    mesh.order_share(slice_count=14, is_forced=False)
+    mesh.run_until(lambda: any(dealing.macs for dealing in mesh.dealings.values()))
+    for worker in mesh.workers:
+        worker.is_writable = False
+    for workers, delay_s in (mesh.workers[:12], outage_s), (mesh.workers[12:], 0.06):
+        mesh.clock.run_until(lambda: False, delay_s)
+        for worker in workers:
+            worker.is_writable = True
+            mesh.state.resume_session(worker)
+    mesh.run_until(lambda: not (mesh.state.transfers or mesh.dealings))
+    mesh.clock.run_until(lambda: False, 1)
+    mesh.order_share(slice_count=14, is_forced=False)
+    assert mesh.clock.run_until(lambda: mesh.dealings, 1) and len(mesh.run_until_sealed().dealers) == 20

@@ -26,7 +26,7 @@ _MAX_DEALER_BUFFER_BYTES = 2 << 20
 _CHECK_INTERVAL_S = 0.05
 _ALL_SPARES_DURATION_S = 600.0
 _PAUSE_FACTOR = 10
-"""A dealer that has left a dealing deals again after this multiple of that dealing's age."""
+"""A dealer that has left a dealing deals again after this multiple of the time that it delayed the others."""
 
 
 class DealingState:
@@ -80,7 +80,7 @@ class DealingState:
         max_bytes = 0 if is_late else _MAX_DEALER_BUFFER_BYTES
         for dealer in [item for item in dealing.dealers if not item.is_writable]:
             if dealer.get_write_buffer_size() >= max_bytes:
-                self._stalled_until[dealer] = now + _PAUSE_FACTOR * (now - dealing.opened_at)
+                self._stalled_until[dealer] = now + _PAUSE_FACTOR * (now - dealing.writable_since)
                 del dealing.dealers[dealer]
                 dealer.send_message(messages.CloseDealing(dealing.id))
         if len(dealing.dealers) < dealing.slicing.threshold:
@@ -242,6 +242,8 @@ class DealingState:
         malicious_count = self._count_malicious_workers()
         for dealing in list(self.dealings.values()):
             dealing.backlog_s += now - self._check_at  # A stalled shard renews no lease, and reads no report.
+            if not dealing.is_mostly_writable():  # The cause may be the shard's own link.
+                dealing.writable_since = now
             if not (sessions := list(dealing.waiting_recipients)):
                 continue
             is_mostly_honest = has_honest_majority(len(sessions), malicious_count)

@@ -39,11 +39,9 @@ def get_stall_timeout(dealing: Dealing) -> float:
 
 
 def is_filling_late(dealing: Dealing, now: float) -> bool:
-    """While most dealers are backpressured, the cause may be the shard's own link."""
-    return now >= dealing.tile_deadline or (
-        now >= dealing.opened_at + dealing.backlog_s + _get_dealing_time(dealing) + _DEALER_GRACE_S
-        and 2 * dealing.count_writable_dealers() >= len(dealing.dealers)
-    )
+    timeout_s = dealing.backlog_s + _get_dealing_time(dealing) + _DEALER_GRACE_S
+    is_minority_late = now >= dealing.writable_since + timeout_s and dealing.is_mostly_writable()
+    return is_minority_late or now >= dealing.tile_deadline
 
 
 def get_sealed_timeout(

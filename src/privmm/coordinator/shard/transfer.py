@@ -104,7 +104,8 @@ class Dealing:
     slicing: Slicing
     dealers: dict[Recipient, int]
     """The peer index of each that has got every tile so far."""
-    opened_at: float
+    writable_since: float
+    """Since when it has been open with at least half of its dealers writable."""
     mac_keys: dict[Recipient, bytes] = field(default_factory=dict)
     """Of the recipients that the dealers may serve."""
     macs: list[list[bytes]] = field(default_factory=list)
@@ -143,6 +144,9 @@ class Dealing:
 
     def count_writable_dealers(self) -> int:
         return sum(dealer.is_writable for dealer in self.dealers)
+
+    def is_mostly_writable(self) -> bool:
+        return 2 * self.count_writable_dealers() >= len(self.dealers)
 
     def has_writable_quorum(self) -> bool:
         return self.count_writable_dealers() >= min(self.quorum, len(self.dealers))
