@@ -9,6 +9,8 @@ One file for each design decision: the problem, what was tried, and what failed.
 
 - [A chunk is unlinked only on proof](chunk-deletion.md)
 - [The controller replaces a machine only on evidence about that machine](controller-evidence.md)
+- [How long a dealing waits](dealing-deadlines.md)
+- [Adversaries drawn from seeds](drawn-faults.md)
 - [A stopped member's writes are those that its replay gives](etcd-replay.md)
 - [One description of an input](input-description.md)
 - [What turns a product into scores](stored-centres.md)

@@ -48,6 +48,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 ## Found in 0.4.0, and in its fixes
 
 - [access_versions_overflow_header](access_versions_overflow_header.md)
+- [address_alias_resets_connections](address_alias_resets_connections.md)
 - [adopted_job_gets_reordered_offsets](adopted_job_gets_reordered_offsets.md)
 - [appended_bom_splits_patient](appended_bom_splits_patient.md)
 - [appended_npy_loses_rows](appended_npy_loses_rows.md)
@@ -85,6 +86,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [hidden_result_of_unfinished_job](hidden_result_of_unfinished_job.md)
 - [http_outage_reported_as_absent](http_outage_reported_as_absent.md)
 - [ignore_columns_drops_data_array_labels](ignore_columns_drops_data_array_labels.md)
+- [inner_parts_fail_result_bits](inner_parts_fail_result_bits.md)
 - [input_description_regressions](input_description_regressions.md)
 - [input_metadata_keeps_stale_output](input_metadata_keeps_stale_output.md)
 - [k101_old_host_recovers_second_cluster](k101_old_host_recovers_second_cluster.md)
@@ -107,6 +109,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [long_blank_ids_merge_patients](long_blank_ids_merge_patients.md)
 - [long_empty_table_wrong_cause](long_empty_table_wrong_cause.md)
 - [long_float_ids_split_patients](long_float_ids_split_patients.md)
+- [long_mixed_ids_split_patient](long_mixed_ids_split_patient.md)
 - [long_polars_categorical_is_refused](long_polars_categorical_is_refused.md)
 - [long_table_parts_scored_as_cohorts](long_table_parts_scored_as_cohorts.md)
 - [long_table_reads_unlisted_codes](long_table_reads_unlisted_codes.md)
@@ -122,6 +125,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [object_column_is_not_left_out](object_column_is_not_left_out.md)
 - [only_malicious_collectors](only_malicious_collectors.md)
 - [other_cohorts_hide_rejected_input](other_cohorts_hide_rejected_input.md)
+- [overwrite_during_alignment_stalls_submit](overwrite_during_alignment_stalls_submit.md)
 - [packed_consumer_calls_are_unbounded](packed_consumer_calls_are_unbounded.md)
 - [packed_consumer_error_hangs_batch](packed_consumer_error_hangs_batch.md)
 - [packed_csv_gains_header_row](packed_csv_gains_header_row.md)
@@ -136,33 +140,44 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [reconcile_revokes_new_token](reconcile_revokes_new_token.md)
 - [refused_controller_never_exits](refused_controller_never_exits.md)
 - [rerun_with_other_part_count_leaves_jobs](rerun_with_other_part_count_leaves_jobs.md)
+- [restart_is_quadratic_in_records](restart_is_quadratic_in_records.md)
 - [restarted_controller_terminates_starting_fleet](restarted_controller_terminates_starting_fleet.md)
 - [restore_adopts_other_clusters_fleet](restore_adopts_other_clusters_fleet.md)
 - [restore_revokes_running_coordinators_by_name](restore_revokes_running_coordinators_by_name.md)
 - [restored_directory_gives_second_point](restored_directory_gives_second_point.md)
+- [resubmission_of_aligned_pair_fails](resubmission_of_aligned_pair_fails.md)
 - [resume_adopts_matrices_of_other_precision](resume_adopts_matrices_of_other_precision.md)
 - [resumed_memory_hides_lost_changes](resumed_memory_hides_lost_changes.md)
 - [retained_pieces_exceed_memory](retained_pieces_exceed_memory.md)
 - [retirement_has_no_access_version](retirement_has_no_access_version.md)
 - [revoked_wait_is_retryable](revoked_wait_is_retryable.md)
+- [rounding_scan_blocks_event_loop](rounding_scan_blocks_event_loop.md)
 - [row_ids_fail_for_arrow_tables](row_ids_fail_for_arrow_tables.md)
 - [s3_directory_bucket_blocks_rerun](s3_directory_bucket_blocks_rerun.md)
 - [s3_empty_listing_page_hides_cohort](s3_empty_listing_page_hides_cohort.md)
 - [s3_lost_completion_ends_batch](s3_lost_completion_ends_batch.md)
+- [s3_outage_is_not_retryable](s3_outage_is_not_retryable.md)
 - [s3_unequal_parts_rejected](s3_unequal_parts_rejected.md)
 - [seed_bit_flip_loses_uploads](seed_bit_flip_loses_uploads.md)
 - [shard_fault_excludes_collectors](shard_fault_excludes_collectors.md)
 - [shard_outage_destroys_fleet](shard_outage_destroys_fleet.md)
+- [short_uplink_outage_stops_dealing](short_uplink_outage_stops_dealing.md)
+- [slow_collectors_short_batch](slow_collectors_short_batch.md)
+- [slow_recipients_pace_dealing](slow_recipients_pace_dealing.md)
+- [slowed_large_machines_miss_2x](slowed_large_machines_miss_2x.md)
 - [slurm_exports_host_environment](slurm_exports_host_environment.md)
 - [space_delimited_empty_row_is_dropped](space_delimited_empty_row_is_dropped.md)
 - [sparse_duplicates_wrap](sparse_duplicates_wrap.md)
 - [stale_retry_restores_data_path](stale_retry_restores_data_path.md)
 - [stale_version_stops_new_coordinators](stale_version_stops_new_coordinators.md)
+- [stored_products_exceed_client_memory](stored_products_exceed_client_memory.md)
 - [submit_skips_second_header_check](submit_skips_second_header_check.md)
+- [testers-of-0.5.0](testers-of-0.5.0.md)
 - [tiny_jobs_starve_mask_writer](tiny_jobs_starve_mask_writer.md)
 - [top_k_exceeds_client_memory](top_k_exceeds_client_memory.md)
 - [trimmed_name_loses_its_term](trimmed_name_loses_its_term.md)
 - [unmarked_model_gets_link](unmarked_model_gets_link.md)
+- [unreported_dealings_block_shard](unreported_dealings_block_shard.md)
 - [unused_wrong_parts](unused_wrong_parts.md)
 - [upgrade_rollback_does_not_start](upgrade_rollback_does_not_start.md)
 - [uplink_outage_destroys_fleet](uplink_outage_destroys_fleet.md)
@@ -171,6 +186,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [uploaded_bare_weights_skip_text_column](uploaded_bare_weights_skip_text_column.md)
 - [uploaded_long_table_matches_by_position](uploaded_long_table_matches_by_position.md)
 - [utf16_without_bom_wrong_cause](utf16_without_bom_wrong_cause.md)
+- [wide_product_chunks_read_repeatedly](wide_product_chunks_read_repeatedly.md)
 
 ## Ended by a redesign in 0.4.0
 

@@ -1,0 +1,39 @@
+# What the testers of 0.5.0 found
+
+All testers were models that had written none of the code. A find counts once, by its worst effect.
+
+| tested | time | loss | wrong answer | security | outage | other | caused by a fix |
+|---|---|---|---|---|---|---|---|
+| 0.4.0: the core | 40 min | 0 | 0 | 1 | 1 | 3 | |
+| 0.4.0: clients and connectors | 40 min | 0 | 11 | 0 | 0 | 5 | |
+| 0.4.0: the operator's tools | 40 min | 1 | 0 | 2 | 2 | 1 | |
+| The fixes of chunks | 30 min | 1 | 0 | 2 | 0 | 0 | 2 |
+| The fixes of access and the controller | 30 min | 0 | 0 | 2 | 3 | 1 | 3 |
+| The fixes of inputs and scores | 25 min | 0 | 5 | 0 | 0 | 4 | 8 |
+| The fixes of etcd | 25 min | 0 | 0 | 0 | 1 | 0 | 0 |
+| The fixes of the peer paths | 25 min | 0 | 0 | 0 | 0 | 1 | probably 1 |
+
+The core's tester recorded 32,418 requests, 4,629 products and 94 faults on 0.4.0, with no loss and no wrong product. Its two runs of the earlier history checker missed deadlines on three saturated cores, and overload was not shown to be the cause.
+
+## Changed tests
+
+Each tester of a fix read the existing tests that it had changed. No limit, timeout or seed was loosened. Two tests of chunks and one of `ignore_columns` had become weaker, and the test of a store's owner hid a bug. All four were corrected.
+The tester of etcd found an expected failure that had been removed without an equivalent, and a narrowed test. The test of a worker without a peer port now has 5 workers in place of 3, because two dealers are no honest majority.
+
+## Fixes that no tester has tried
+
+- Every fix of a find in the last five rows.
+- The order of the entropy device's reads, the bound on access versions, the stale version in `revocations.json`, and the saved deferred revocations.
+- The changes for S3, `--dry-run`, DuckDB, exit statuses, overwritten weights and the scans of rounded jobs.
+- The release of preserved chunks and the exit on a changed mount, which were only read.
+- The 2x promise with a malicious tenth, and a worker's memory.
+
+## Leads that nobody has tried
+
+- **Access.** After a drain, revoked hosts stay voters of etcd, and the status calls them only unreachable. A key that only a cutoff refuses is not listed as revoked. `entropy_device` is checked on one coordinator, and not in a restore.
+  A renewal through the API does not reach the registry, and a restore drops it.
+- **The controller.** If the only connected worker is unusable, no machine is replaced. The idle time survives a controller's downtime, even if jobs ran meanwhile.
+- **Clients.** Client CPU was 3.5x that of 0.4.0 for an int8 frame with `missing_weights`, and 2.4x for long tables with dictionary or object IDs, in one run each.
+  Packed consumers that wait for each other may need 10 minutes for 1,000 models. A lost reply to a "busy checks" refusal may give a permanent 409.
+- **Peer paths.** On 0.4.0, collectors were replaced 333 times in 30 s after a full restart, on saturated cores. Short outages of the uplink stopped the peer roles of 2 or 3 honest workers.
+- **Storage.** A repair's timeout of 30 s may never be met below 17 Mbit/s. A backup fails if one holder is dead and the other copy is corrupt.
