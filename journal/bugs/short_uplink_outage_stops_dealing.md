@@ -2,7 +2,7 @@
 
 **Found by** a tester of the [limits on a dealing's waits](../dealing-deadlines.md), a model. That change caused it, and no release had it.
 
-**Symptom.** After one outage, 9 of 12 cohorts were sent directly, and the grid took 66 s instead of 42.
+**Symptom.** After one outage, 9 of 12 cohorts were sent directly, and the grid took 66 s instead of 42. The tester's second run passed, so one passing run proves little. The state machine shows it every time.
 
 **Cause.** A dealer that left a dealing paused for ten times the dealing's age. That included the outage, in which every dealer was backpressured.
 
