@@ -569,3 +569,13 @@ def test_an_outage_of_the_shards_link_pauses_no_dealer(outage_s):
     mesh.clock.run_until(lambda: False, 1)
     mesh.order_share(slice_count=14, is_forced=False)
     assert mesh.clock.run_until(lambda: mesh.dealings, 1) and len(mesh.run_until_sealed().dealers) == 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a partition among the workers")
+def test_an_outage_that_holds_back_the_dealers_tiles_does_not_stop_dealing():
+    mesh = Mesh(20)
+    for dealer in mesh.workers[:5]:
+        dealer.shard_latency_s = 4
+    mesh.order_share(mesh.workers[5:], slice_count=14, is_forced=False)
+    mesh.run_until(lambda: not (mesh.state.transfers or mesh.dealings))
+    assert not has_stopped_dealing(mesh)
