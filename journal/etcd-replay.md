@@ -49,4 +49,15 @@ One follower's restart and a cold start of three members, from the process's sta
 
 A third restart with 70,000 records took 54.5 s, while tests ran on the same cores.
 
-Only etcd 3.4.23 was available for these changes.
+The tests ran on etcd 3.4.23. A tester, a model, also ran an upgrade and six patterns of crashes on 3.5.16, with no loss and no kept directory.
+
+## That tester's leads
+
+None was reproduced or fixed.
+
+- A waiting member takes the first quorum that answers, in a fixed order, so it may keep finding a second cluster that it refuses.
+- A directory whose comparison is unknown, such as a damaged one, is kept but does not make its member refuse a minority.
+- A separate mount at `<data_directory>/etcd` is not monitored.
+- `foreign-previous` keeps mask keys that the store has deleted.
+
+A directory that is kept for a damaged applied index holds the last writes in its log, but no documented step repairs that index.

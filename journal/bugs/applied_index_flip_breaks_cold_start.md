@@ -10,5 +10,6 @@
 
 **Fix.** [The replay](../etcd-replay.md) shows the damage before the seed starts. A failed join still proves nothing.
 
-**Test.** `test_one_damaged_member_loses_no_write[lower_applied_index]` in `tests/metadata/test_etcd_cold_start.py`. It replaces an expected failure that had no damage:
-it made every join fail, and asked for the behavior that had lost writes.
+**Test.** `test_one_damaged_member_loses_no_write[lower_applied_index]` in `tests/metadata/test_etcd_cold_start.py`.
+
+**Still open.** A seed that every learner refuses for another reason never yields: the expected failure `test_seed_that_every_learner_refuses_yields` in `tests/metadata/test_etcd_damage.py`.

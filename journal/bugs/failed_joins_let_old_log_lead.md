@@ -8,4 +8,4 @@
 
 **Fix.** It was undone.
 
-**Test.** That bug's strict expected failure failed with that fix. A later fix replaced it.
+**Test.** That bug's strict expected failure fails with that fix.

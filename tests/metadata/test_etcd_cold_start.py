@@ -227,10 +227,11 @@ def is_awaited(node, caplog):
     return any(getattr(record, "missing_members", None) == [node.name] for record in records)
 
 
-async def test_damaged_member_and_lost_disk_lose_no_write_of_an_equal_log(saved_cluster, caplog):
+@pytest.mark.parametrize("damage", [raise_applied_index, flip_record_bit, zero_log_sector])
+async def test_damaged_member_and_lost_disk_lose_no_write(saved_cluster, damage, caplog):
     cluster, records = saved_cluster
     (damaged, intact, wiped), paths = restore_disks(cluster)
-    raise_applied_index(paths[damaged], random.Random(0))
+    damage(paths[damaged], random.Random(damage.__name__))
     wiped.wipe_disk()
     async with start_members(cluster) as tasks:
         await wait_until_async(lambda: is_awaited(damaged, caplog) or all(task.done() for task in tasks))
@@ -261,3 +262,6 @@ async def test_start_waits_if_only_a_damaged_member_holds_the_last_writes(saved_
         await asyncio.to_thread(force_recovery, lagging.config)
         await check_records(cluster, tasks, dict(list(records.items())[:40]))
         await wait_until_async(lambda: list(damaged.config.data_directory.glob("etcd/foreign-*")))
+    [kept_path] = damaged.config.data_directory.glob("etcd/foreign-*")
+    kept_log = read_log(kept_path).last_file.read_bytes()
+    assert all(value in kept_log for value in list(records.values())[40:])

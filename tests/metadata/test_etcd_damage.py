@@ -383,6 +383,25 @@ async def test_diverged_member_answers_no_stale_read_before_its_check(cluster, m
         assert await store.get_revision() >= revision
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed join proves no damage")
+async def test_seed_that_every_learner_refuses_yields(cluster, monkeypatch):
+    async def refuse_first_seed(gateway, url, voter_url):
+        seed_urls.append(voter_url)
+        if voter_url == seed_urls[0]:
+            raise CorruptRecordError("the copied etcd database differs")
+
+    seed_urls = []
+    await (await cluster.open_catalog()).transact({}, {(ExclusionRecord, "worker"): RECORD})
+    await asyncio.gather(*(node.kill() for node in cluster.nodes))
+    monkeypatch.setattr("privmm.deploy.etcd.member.verify_copy", refuse_first_seed)
+    tasks = [asyncio.create_task(cluster.open_store(name)) for name in cluster.members]
+    cluster.stack.push_async_callback(cancel_tasks, tasks)
+    await wait_until_async(lambda: len(seed_urls) > 12 or len(set(seed_urls)) > 1)
+    assert len(set(seed_urls)) > 1
+    await asyncio.gather(*tasks)
+    assert (await cluster.open_catalog("later")).get(ExclusionRecord, "worker") == RECORD
+
+
 async def test_log_of_another_cluster_survives_a_join(cluster, tmp_path):
     node = cluster.nodes[0]
     await asyncio.gather(*(member.kill() for member in cluster.nodes))

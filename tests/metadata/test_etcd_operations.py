@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 import os
 import shutil
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
-from privmm.deploy.etcd.directory import MemberDirectory, get_client_url
+from privmm.deploy.etcd.directory import REQUIRED_FREE_BYTES, MemberDirectory, get_client_url
 from privmm.deploy.etcd.member import HostedMember, JoinGate
 from privmm.deploy.etcd.reconfiguration import Reconfigurator
 from privmm.deploy.etcd.recovery import force_recovery
@@ -141,6 +141,14 @@ def test_recovery_request_frees_only_the_space_that_it_needs(directory, monkeypa
     expected_names = {"force-recovery", "reserve"} if max_reserve_bytes else {"force-recovery"}
     assert {path.name for path in directory.path.iterdir()} == expected_names
     assert directory.read_recovery_request() and get_reserve_bytes() == max_reserve_bytes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the running member needs the same space")
+def test_reserve_returns_after_a_start_on_a_full_disk(directory, monkeypatch):
+    directory.path.mkdir()
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: Mock(free=160 << 20))  # The released reserve.
+    directory.allocate_reserve()
+    assert (directory.path / "reserve").stat().st_size >= REQUIRED_FREE_BYTES
 
 
 async def test_cold_start_just_after_a_removal_does_not_wait_for_that_member(tmp_path):

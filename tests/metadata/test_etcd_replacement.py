@@ -12,7 +12,7 @@ from privmm.deploy.etcd import directory as etcd_directory
 from privmm.deploy.etcd import member
 from privmm.deploy.etcd.recovery import force_recovery
 from privmm.errors import ClusterUnavailableError
-from privmm.metadata.etcd.gateway import EtcdError, RangeReply, Reply
+from privmm.metadata.etcd.gateway import EtcdError, KeyValue, RangeReply, Reply
 from tests.metadata.etcd_cluster import TIMEOUT_S, flip_revision_bit
 from tests.metadata.external_etcd import ExternalEtcd, open_external_store
 from tests.metadata.test_etcd_damage import cluster, join_quorum, list_directories
@@ -153,6 +153,24 @@ async def test_write_of_a_second_cluster_at_a_known_url_stops_no_coordinator(tmp
             store._router._local_url = other.url
             await store._router.restore_local_route()
             await assert_stored(store, acknowledged)
+
+
+async def test_voter_that_has_recovered_alone_stops_no_coordinator(cluster, monkeypatch):
+    """K6. Its replies have its old member ID, a recovery's term, and that recovery's history key."""
+
+    async def read_recovered_range(url, timeout_s, request):
+        reply = await read_range(url, timeout_s, request)
+        if url != cluster.nodes[0].client_url:
+            return reply
+        header = replace(reply.header, raft_term=reply.header.raft_term + (1 << 20))
+        return replace(reply, header=header, kvs=[*reply.kvs, KeyValue(b"etcd/history/other", b"", 1, 1)])
+
+    await wait_until_async(lambda: all(list_directories(node, "data-*/voter") for node in cluster.nodes))
+    store = await cluster.open_store()
+    acknowledged = {"data/kept": await write_key(store, "data/kept")}
+    read_range = store._router.gateway.read_range
+    monkeypatch.setattr(store._router.gateway, "read_range", read_recovered_range)
+    await assert_stored(store, acknowledged)
 
 
 async def test_writes_that_a_recovery_gave_up_can_be_brought_back(cluster):

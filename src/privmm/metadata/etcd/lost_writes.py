@@ -27,6 +27,8 @@ from privmm.metadata.etcd.router import ATTEMPT_TIMEOUT_S, EtcdRouter
 from privmm.runtime import cancel_tasks
 
 PAGE_ENTRY_COUNT = 2000
+MAX_TERM_DIFFERENCE = 1 << 19
+"""Between two members' Raft terms, unless a recovery separates them."""
 COMPARISON_INTERVAL_S = 1.0
 MAX_COMPARISON_DUTY_CYCLE = 0.1
 LOST_WRITE_TIMEOUT_S = 20.0
@@ -86,7 +88,9 @@ class LostWriteMonitor:
     async def _compare_member(self, url: str, timeout_s: float = ATTEMPT_TIMEOUT_S) -> bytes | None:
         async def read_member(request: Mapping[str, Any]) -> RangeReply:
             reply = await self._router.gateway.read_range(url, timeout_s, request)
-            if reply.header.member_id not in self._router.voter_ids:  # It may belong to a second cluster.
+            # A recovery beside this cluster keeps its member's ID, and raises its term.
+            is_recovered = reply.header.raft_term > self._router.raft_term + MAX_TERM_DIFFERENCE
+            if is_recovered or reply.header.member_id not in self._router.voter_ids:
                 raise EtcdError(f"{url}: not a known voter")
             return reply
 

@@ -258,7 +258,7 @@ class EtcdRouter:
             raise EtcdError(f"{url}: the only voting member, waiting for a second")
         voter_ids = {member.id for member in voters}
         voter_urls = [url for member in voters for url in member.client_urls]
-        if voter_ids.isdisjoint(self.voter_ids):  # A recovery on an old disk forms a second cluster.
+        if 2 * len(voter_ids & self.voter_ids) <= len(self.voter_ids):  # It may be a second cluster.
             known_urls = set(self._discovered_urls).difference(voter_urls)
             quorum = await self.gateway.find_quorum(known_urls, PROBE_READ, REQUEST_TIMEOUT_S)
             if quorum and quorum.reply.header.member_id in self.voter_ids:
