@@ -79,7 +79,8 @@ async def test_directory_with_a_record_that_the_majority_hides_is_kept(cluster, 
 
     async def hide_record(*arguments):
         reply = await read_range(*arguments)
-        return replace(reply, kvs=[item for item in reply.kvs if item.key != b"data/hidden"])
+        items = [item for item in reply.kvs if item.key != b"data/hidden"]
+        return replace(reply, kvs=items, count=reply.count - 1)
 
     peer, _, node = await cluster.sort_by_leadership()
     await write_key(await cluster.open_store(), "data/hidden")
