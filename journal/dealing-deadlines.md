@@ -60,10 +60,10 @@ A simulated night of 24 jobs on 50 workers took 390 s against 400, without a fal
 The same command, with half of the workers' kernels slowed 3x and a tenth malicious. The cluster used about two of its three cores, on a machine with a load of 70 to 90.
 `python -m benchmarks.thin_uplink_ratios` runs this on 100 workers, three times for each behavior. **That has not been run.**
 
-| limits | all honest | `silent_recipient` | `silent_peer` | `false_accuser` | `staggered` | `bad_dealer` |
-|---|---|---|---|---|---|---|
-| before the last change | 43.2, 45.5 s | 45.3, 44.9 | 48.9 | 50.5 | not run | **88.2, 92.6** |
-| final | 42.8 s | not run | not run | not run | 52.3 | 48.5, 47.6 |
+| limits | all honest | `silent_recipient` | `silent_peer` | `false_accuser` | `staggered` | `bad_dealer` | `bad_collector` | `slow_collector` |
+|---|---|---|---|---|---|---|---|---|
+| counted from the seal | 43.2, 45.5 s | 45.3, 44.9 | 48.9 | 50.5 | not run | **88.2, 92.6** | not run | not run |
+| from the last tile | 42.8 s | not run | 48.6 | 50.3 | 52.3 | 48.5, 47.6 | 53.9 | 45.1 |
 
 90 seeds of `drawn_faults` with large dealt shares, and rules on dealing's messages or on reports, broke no promise: the median was 1.17x, and the worst 1.36x.
 
