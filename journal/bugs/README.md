@@ -43,6 +43,12 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [equal_batches_pair_parts](equal_batches_pair_parts.md) | Open. |
 | [slow_collectors_short_batch](slow_collectors_short_batch.md) | Open, in the simulator. |
 | [unused_wrong_parts](unused_wrong_parts.md) | Open. |
+| [restart_shrinks_reserve](restart_shrinks_reserve.md) | Open. No fix was tried. |
+| [short_uplink_outage_stops_dealing](short_uplink_outage_stops_dealing.md) | Open in part. Shorter timeouts caused it. |
+| [resubmission_of_aligned_pair_fails](resubmission_of_aligned_pair_fails.md) | Open. No fix was tried. |
+| [inner_parts_fail_result_bits](inner_parts_fail_result_bits.md) | Open. No fix was tried. |
+| [wide_product_chunks_read_repeatedly](wide_product_chunks_read_repeatedly.md) | Open. No fix was tried. |
+| [applied_index_flip_breaks_cold_start](applied_index_flip_breaks_cold_start.md) | Open in part: a seed that the others refuse for another cause. |
 | [upgrade_rollback_does_not_start](upgrade_rollback_does_not_start.md) | Open, for a copy without `credential/`. |
 
 ## Found in 0.4.0, and in its fixes
@@ -141,6 +147,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [refused_controller_never_exits](refused_controller_never_exits.md)
 - [rerun_with_other_part_count_leaves_jobs](rerun_with_other_part_count_leaves_jobs.md)
 - [restart_is_quadratic_in_records](restart_is_quadratic_in_records.md)
+- [restart_shrinks_reserve](restart_shrinks_reserve.md)
 - [restarted_controller_terminates_starting_fleet](restarted_controller_terminates_starting_fleet.md)
 - [restore_adopts_other_clusters_fleet](restore_adopts_other_clusters_fleet.md)
 - [restore_revokes_running_coordinators_by_name](restore_revokes_running_coordinators_by_name.md)

@@ -18,7 +18,7 @@ The core's tester recorded 32,418 requests, 4,629 products and 94 faults on 0.4.
 ## Changed tests
 
 Each tester of a fix read the existing tests that it had changed. No limit, timeout or seed was loosened. Two tests of chunks and one of `ignore_columns` had become weaker, and the test of a store's owner hid a bug. All four were corrected.
-The tester of etcd found an expected failure that had been removed without an equivalent, and a narrowed test. The test of a worker without a peer port now has 5 workers in place of 3, because two dealers are no honest majority.
+The tester of etcd found an expected failure that had been removed without an equivalent, and a narrowed test. Both were restored. The test of a worker without a peer port now has 5 workers in place of 3, because two dealers are no honest majority.
 
 ## Fixes that no tester has tried
 

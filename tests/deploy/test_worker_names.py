@@ -114,6 +114,10 @@ def test_lost_exclusion_and_revocation_are_repeated_by_name(
     assert not is_admitted("lost")
     join_through_api(autoscaler, "lost", "successor")
     assert is_admitted("successor")
+    run_cli("credential", "revoke", "worker", "liar")
+    run_cli("worker", "reinstate", "liar")
+    with pytest.raises(privmm.InvalidInputError, match="future"):
+        provisioner.revoke_key(client, "lost", issued_before=time.time() + 3600)
 
 
 def test_revocation_by_name_covers_an_unknown_key_without_a_time_of_issue(

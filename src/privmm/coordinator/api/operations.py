@@ -137,8 +137,10 @@ async def exclude_worker(call: Call, name: str, body: ExcludeRequest) -> None:
 async def reinstate_worker(call: Call, name: str, body: ReinstateRequest) -> None:
     """End a worker's exclusion, if it has one."""
     # A fleet controller revokes an excluded worker's key, and gives it no new one until this call.
+    # A name without a key may be one whose records a rollback has lost.
     is_provisioned = call.api.catalog.get(ProvisionedWorkerRecord, name) is not None
-    if (worker := await _require_worker(call.api, name)) and worker.is_revoked and not is_provisioned:
+    worker = await _require_worker(call.api, name)
+    if worker and worker.is_revoked and call.api.catalog.get(WorkerRecord, name) and not is_provisioned:
         raise ConflictError(
             f"the certificate of worker {name!r} is revoked, which a reinstatement does not undo: "
             "first let it join with a new token from `privmm worker token`"

@@ -24,8 +24,9 @@ from privmm.coordinator.control.access.worker_keys import (
     list_counted_names,
     revoke_keys,
 )
-from privmm.errors import ClusterUnavailableError
+from privmm.errors import ClusterUnavailableError, InvalidInputError
 from privmm.metadata.access_records import LOST_ACCESS_MESSAGE, has_lost_access_changes
+from privmm.metadata.attempts import CLOCK_MARGIN_S
 from privmm.metadata.fleet_clocks import MAX_REPORT_GAP_S, FleetClocks
 from privmm.metadata.fleet_records import ControllerRecord, ProvisionedWorkerRecord
 from privmm.metadata.records import CoordinatorRecord, ExclusionRecord
@@ -114,6 +115,8 @@ async def revoke_worker_key(call: Call, body: KeyRevocationRequest) -> str:
     authority_name = load_issuer_name(call.api.context.config.credential_directory)
     cutoff = create_cutoff(authority_name, body.name, body.issued_before)
     has_cutoff = is_operator and body.issued_before > 0
+    if body.issued_before > time.time() + CLOCK_MARGIN_S:  # It would refuse the name's next keys too.
+        raise InvalidInputError(f"issued_before={body.issued_before} is in the future: check the clocks")
 
     def build(transaction: Transaction) -> str:
         _check_controller(call, transaction, body.controller_id)
