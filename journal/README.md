@@ -9,6 +9,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 
 - [A chunk is unlinked only on proof](chunk-deletion.md)
 - [The controller replaces a machine only on evidence about that machine](controller-evidence.md)
+- [What the fixes of 0.5.0 cost together](costs-of-0.5.0.md)
 - [How long a dealing waits](dealing-deadlines.md)
 - [Adversaries drawn from seeds](drawn-faults.md)
 - [A stopped member's writes are those that its replay gives](etcd-replay.md)

@@ -37,3 +37,8 @@ The tester of etcd found an expected failure that had been removed without an eq
   Packed consumers that wait for each other may need 10 minutes for 1,000 models. A lost reply to a "busy checks" refusal may give a permanent 409.
 - **Peer paths.** On 0.4.0, collectors were replaced 333 times in 30 s after a full restart, on saturated cores. Short outages of the uplink stopped the peer roles of 2 or 3 honest workers.
 - **Storage.** A repair's timeout of 30 s may never be met below 17 Mbit/s. A backup fails if one holder is dead and the other copy is corrupt.
+
+## The bugs' scripts
+
+At 61db12c1, all 40 scripts of the losses, wrong answers, security holes and peer paths of 0.4.0 passed. At 4680d017, 43 of the 46 scripts of its outages and other broken promises passed.
+`resubmission_of_aligned_pair_fails` and `inner_parts_fail_result_bits` showed their bugs, and `upgrade_rollback_does_not_start` was not run.
