@@ -28,3 +28,9 @@ The whole suite of bde823f passed on two cores, in 59 minutes. The 215 test func
 
 A fixer saw pytest crash with `AST constructor recursion depth mismatch`: a failed Zarr task was collected while pytest parsed the source of an expected failure.
 `tests/conftest.py` now disables the collector during each report. A temporary test whose finalizer parses source crashed without that, and not with it.
+
+## A release before the list was written
+
+`test_recovery_returns_every_confirmed_matrix_and_leaves_no_other_chunk[6]` failed in one of three whole runs. Its own marker file, of an upload on the wrong store, stayed preserved on one disk.
+The test had deleted `preserved.txt` right after a sweep, and the coordinator first wrote that list a moment later. A release covers only listed files, so the coordinator was right to keep it.
+The test now waits for the list, as an operator does. Its assertions, seeds and timeouts are unchanged.

@@ -116,7 +116,20 @@ class Scenario:
         await self.start_on_store(self.store_path)
         await self.wait_for_sweeps()
         for node in self.nodes:
-            (node.chunk_directory / "state" / "preserved.txt").unlink(missing_ok=True)
+            await self.release_chunks(node)
+
+    async def release_chunks(self, node):
+        """A release covers only the files that the list holds, which is written shortly after a sweep."""
+        path = node.chunk_directory / "state" / "preserved.txt"
+
+        def is_list_complete():
+            other_ids = {name for name in node.list_files() if get_owner_id(name) not in self.matrices}
+            with contextlib.suppress(FileNotFoundError):
+                other_ids -= set(path.read_text().split())
+            return not other_ids
+
+        await wait_until_async(is_list_complete)
+        path.unlink(missing_ok=True)
 
     async def roll_store_back(self, copy_count=None):
         """The old store ends the uploads and matrices that it holds, as their expiry would."""
