@@ -83,7 +83,7 @@ def print_nights(options, pool):
         name: value for name, value in vars(options).items() if name in Night._fields and value is not None
     }
     night = options.preset._replace(**changes)
-    night = night.scale_down(options.scale_factor) if options.scale_factor else night
+    night = night.scale_down(options.divisor) if options.divisor else night
     nights = [
         night._replace(splits=splits, fleet=fleet, behavior=behavior)
         for splits in options.codes or [night.splits]
@@ -144,6 +144,11 @@ def parse_options():
     add("--workers", dest="worker_count", type=int, help="T is a tenth of this")
     add("--loss-at-s", type=float, help="when a further tenth of the fleet vanishes")
     add("--failover-at-s", type=float, help="when the leader's machine loses power for a minute")
+    add("--replacement-at-s", type=float, help="when a thirtieth of the fleet is replaced")
+    add("--acknowledgement-delay-s", type=float, help="of a tile, beyond the minimum round trip")
+    add("--reported-link-bytes-per-second", type=float, help="by the workers; 0 is the true rate")
+    add("--route-bytes-per-second", type=float, help="from one coordinator's machine to another")
+    add("--shard-slowdown", type=float, help="a shard's CPU time over that of the cost model")
     add("--disk-bytes", type=int, help="of each worker, counted as int16 shares")
     add("--worker-cpu-s-per-gb", type=float, help="for the bytes that a worker sends or receives")
     add("--threads", dest="thread_count", type=int, help="of each worker")
@@ -162,7 +167,7 @@ def parse_options():
     add("--tile-factor", type=int, help="larger tiles are faster to simulate")
     add("--core-speeds", type=float, nargs=6, help="of each coordinator's machine")
     add("--report-period-s", type=float, help="log the progress and the coordinators' load this often")
-    add("--scale-down", dest="scale_factor", type=int, help="a divisor of K, such as 6 for --shared-cores")
+    add("--scale-down", dest="divisor", type=int, help="a divisor of K, such as 6 for --shared-cores")
     add("--seed", type=int)
     night.set_defaults(function=print_nights, preset=Night())
     return parser.parse_args()

@@ -9,9 +9,10 @@ from collections import Counter
 from typing import NamedTuple
 from unittest import mock
 
-import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.hostile_fleet.coarse_dealing import use_coarse_dealing
+from benchmarks.hostile_fleet.night_meter import NightMeter
 from benchmarks.hostile_fleet.scenarios import (
     RAW_RATES,
     SLOWDOWN,
@@ -23,14 +24,19 @@ from privmm.planning import planner
 from privmm.planning.cost_model import LinkRates
 from privmm.scheduling.events import SetsDeleted
 from privmm.testing.simulator.cluster import Settings, SimulatedBatch, SimulatedCluster, SimulatedJob
+from privmm.testing.simulator.distributor import SimulatedDistributor
 from privmm.testing.simulator.links import Link, SimulatedClient
 from privmm.testing.simulator.worker import SimulatedProfile
+from privmm.worker.share_files import get_unpacked_size
 
 FLEETS = ("swinging", "fixed", "full", "healthy")
 """A tenth lies in all but `healthy`. Half are slowed in the first two: a changing half, or honest ones."""
 WORKER = SimulatedProfile(135e9, 4e8, memory_bytes=2700 << 20, disk_bytes=20 * 10**9)
 _INPUT_ENTRY_BYTES = 2
-_OUTAGE_S = 60.0
+_DETECTION_S, _OUTAGE_S = 13.0, 60.0
+"""After a power cut of 30 s: until another coordinator leads, and until the shards and the part are back."""
+_REPLACED_COUNT_DIVISOR = 30
+_MODEL_KINDS = ("b chunks", "projections")
 _logger = logging.getLogger(__name__)
 
 
@@ -85,18 +91,38 @@ class Night(NamedTuple):
     """Whether a slowed worker also handles bytes more slowly. `remote_worker.py` slows only the kernel."""
     report_period_s: float | None = None
     """Of a log line with the progress and the load of each coordinator's machine."""
+    replacement_at_s: float | None = None
+    """When a thirtieth of the fleet, all honest, is replaced by new identities."""
+    acknowledgement_delay_s: float = 0.0
+    probed_fraction: float = 1.0
+    reported_link_bytes_per_second: float | None = None
+    """What the workers' link meters read. None is the true rate."""
+    route_bytes_per_second: float = math.inf
+    """From one coordinator's machine to another."""
+    read_ahead_bytes: int = 576 << 20
+    """Of each client, at 6 bytes an entry."""
+    poll_period_s: float = 0.0
+    """Of each client."""
+    core_macs_per_second: float = WORKER.macs_per_second
+    scale_factor: int = 1
+    """Set by `scale_down`."""
 
     def scale_down(self, factor):
         """Return a night of about the same duration with `factor` times fewer workers, rows and events.
 
         A worker keeps its share sizes and its tasks. The coordinators are `factor` times slower and smaller.
+        A send window keeps its size, so acknowledgements take `factor` times as long.
         """
         return self._replace(
+            scale_factor=factor,
             worker_count=self.worker_count // factor,
             shape=(self.shape[0] // factor, *self.shape[1:]),
             splits=(self.splits[0] // factor, *self.splits[1:]),
             shard_memory_bytes=self.shard_memory_bytes // factor,
             link_factor=self.link_factor / factor,
+            acknowledgement_delay_s=self.acknowledgement_delay_s * factor,
+            route_bytes_per_second=self.route_bytes_per_second / factor,
+            read_ahead_bytes=self.read_ahead_bytes // factor,
             core_speeds=tuple(speed / factor for speed in self.core_speeds),
         )
 
@@ -113,15 +139,18 @@ class Night(NamedTuple):
             self.uplink_bytes_per_second,
             self.core_count,
             self.shard_slowdown,
+            self.acknowledgement_delay_s,
+            self.probed_fraction,
         )
 
     def build_profile(self, slowdown, behavior):
         return WORKER._replace(
-            macs_per_second=self.thread_count * WORKER.macs_per_second / slowdown,
+            macs_per_second=self.thread_count * self.core_macs_per_second / slowdown,
             thread_count=self.thread_count,
             behavior=behavior,
             memory_bytes=self.memory_bytes,
             disk_bytes=self.disk_bytes,
+            reported_bytes_per_second=self.reported_link_bytes_per_second,
             cpu_s_per_byte=(slowdown if self.slows_traffic else 1) * self.worker_cpu_s_per_gb / 1e9,
         )
 
@@ -142,13 +171,22 @@ SHARED_CORES = Night(
     thread_count=2,
     shard_memory_bytes=2816 << 20,
     memory_bytes=2794 << 20,
-    disk_bytes=16_260 * 10**6,
-    core_count=3.7,
-    shard_slowdown=2.4,
-    core_speeds=(0.7, 0.85, 1.0, 1.05, 1.15, 1.25),
+    disk_bytes=get_unpacked_size(12_200 * 10**6),
+    core_count=3.3,
+    shard_slowdown=1.05,
+    core_speeds=(1.0, 1.0, 0.9, 1.0, 1.05, 1.05),
     slows_traffic=False,
+    failover_at_s=1080.0,
+    replacement_at_s=1350.0,
+    acknowledgement_delay_s=0.009,
+    probed_fraction=0.5,
+    reported_link_bytes_per_second=4e9,
+    route_bytes_per_second=40e6,
+    poll_period_s=0.2,
+    core_macs_per_second=170e9,
 )
-"""Six trusted machines of four cores, which also run the clients and the network's tunnel."""
+"""Six Zen 5 machines of four cores, which also run the clients and the network's tunnel, with the night's
+faults. Stolen time and the control plane take 0.7 cores of each. See journal/simulated-night.md."""
 THIN_UPLINK = Night(
     5,
     4,
@@ -169,6 +207,35 @@ def enlarge_tiles(factor):
     return mock.patch.multiple(planner, **{name: factor * getattr(planner, name) for name in names})
 
 
+def scale_model_traffic(night):
+    """Return a context that divides the coordinators' traffic for side b by `night.scale_factor`.
+
+    `scale_down` leaves its plaintext and its P x L data coefficients unchanged.
+    """
+    copy_bytes, deal_tile, factor = (
+        SimulatedCluster.copy_bytes,
+        SimulatedDistributor._deal_tile,
+        night.scale_factor,
+    )
+
+    def copy_scaled_bytes(cluster, kind, size_bytes, *arguments):
+        copy_bytes(cluster, kind, size_bytes // (factor if kind in _MODEL_KINDS else 1), *arguments)
+
+    def deal_scaled_tile(distributor, transfer, step):
+        slicing = step.slicing
+        if transfer.share.side == "b":
+            count = slicing.mask_count + (len(slicing.exponents) - slicing.mask_count) / factor
+            slicing = replace(
+                slicing, slice_count=round(slicing.slice_count * len(slicing.exponents) / count)
+            )
+        deal_tile(distributor, transfer, step._replace(slicing=slicing))
+
+    stack = contextlib.ExitStack()
+    stack.enter_context(mock.patch.object(SimulatedCluster, "copy_bytes", copy_scaled_bytes))
+    stack.enter_context(mock.patch.object(SimulatedDistributor, "_deal_tile", deal_scaled_tile))
+    return stack
+
+
 class NightRun:
     def __init__(self, night):
         self._night, self._random = night, random.Random(night.seed)
@@ -180,13 +247,13 @@ class NightRun:
         with self._choose_dealing():
             cluster = self.cluster = SimulatedCluster(night.settings, profiles, night.seed)
         for link, speed in zip(cluster.links, night.core_speeds, strict=True):
-            link.core_speed = speed
+            link.core_speed, link.route_bytes_per_second = speed, night.route_bytes_per_second
         for index in range(night.client_count):
             rate = night.client_bytes_per_second
             link = Link(cluster.clock, LinkRates(rate, rate, math.inf))
-            is_local = night.has_local_clients
+            link = cluster.links[index % len(cluster.links)] if night.has_local_clients else link
             cluster.clients[str(index)] = SimulatedClient(
-                cluster.links[index % len(cluster.links)] if is_local else link
+                cluster.clock, link, night.read_ahead_bytes, night.poll_period_s
             )
         cohorts = range(night.cohort_count)
         self._groups = [
@@ -195,8 +262,9 @@ class NightRun:
         ]
         self._batch = SimulatedBatch([job for jobs in self._groups for job in jobs])
         self._unfinished = [set(jobs) for jobs in self._groups]
-        self._uploaded_ids, self._started_count = set(), 0
+        self._uploaded_ids, self._started_count, self._is_uploading = set(), 0, False
         cluster.on_job_finished = self._finish_job
+        self.meter = NightMeter(cluster, night)
 
     def run(self):
         """Return the seconds that the night takes."""
@@ -208,13 +276,14 @@ class NightRun:
             cluster.clock.call_at(started_at + night.loss_at_s, self._remove_tenth)
         if night.failover_at_s is not None:
             cluster.clock.call_at(
-                started_at + night.failover_at_s, cluster.start_failover, 2.5, "coordinator-0"
+                started_at + night.failover_at_s, cluster.start_failover, _DETECTION_S, "coordinator-0"
             )
             cluster.clock.call_at(started_at + night.failover_at_s + _OUTAGE_S, cluster.restart_coordinator)
-        if night.report_period_s:
-            self._report_load(self._get_totals())
+        if night.replacement_at_s is not None:
+            cluster.clock.call_at(started_at + night.replacement_at_s, self._replace_honest_workers)
+        self.meter.start_sampling()
         self._start_groups()
-        with force_splits(night.splits), enlarge_tiles(night.tile_factor):
+        with force_splits(night.splits), enlarge_tiles(night.tile_factor), scale_model_traffic(night):
             count = night.simulated_job_count or night.cohort_count * night.model_count
             if not cluster.clock.run_until(lambda: len(cluster.finish_times) >= count, 1e5):
                 raise TimeoutError(f"{night} did not end")
@@ -225,24 +294,6 @@ class NightRun:
         last_times_s = times_s[-2 - len(times_s) // 3 :]
         job_s = (last_times_s[-1] - last_times_s[0]) / max(1, len(last_times_s) - 1)
         return job_s * (self._night.cohort_count * self._night.model_count - len(times_s))
-
-    def _get_totals(self):
-        cluster = self.cluster
-        core_s = cluster.used_mac_count / WORKER.macs_per_second
-        busy_s = (
-            link.cores.busy_s - max(0, link.cores.free_at - cluster.clock.now) for link in cluster.links
-        )
-        return np.array([core_s, cluster.byte_counts["shares"], cluster.byte_counts["products"], *busy_s])
-
-    def _report_load(self, previous_totals):
-        cluster, period_s, totals = self.cluster, self._night.report_period_s, self._get_totals()
-        core_count, share_rate, product_rate, *loads = (totals - previous_totals) / period_s
-        _logger.info(
-            "%4.0f s: %3d jobs; %3.0f useful cores; MB/s: %4.0f shares, %4.0f products; coordinators %s",
-            *(cluster.clock.now, len(cluster.finish_times), core_count, share_rate / 1e6, product_rate / 1e6),
-            " ".join(f"{load:4.0%}" for load in loads),
-        )
-        cluster.clock.call_at(cluster.clock.now + period_s, self._report_load, totals)
 
     def _choose_dealing(self):
         night = self._night
@@ -257,6 +308,14 @@ class NightRun:
             with self._choose_dealing():
                 cluster.add_worker(night.build_profile(1, "honest"))
 
+    def _replace_honest_workers(self):
+        cluster, night = self.cluster, self._night
+        keys = [key for key, item in cluster.workers.items() if item.profile.behavior == "honest"]
+        for key in self._random.sample(keys, round(night.worker_count / _REPLACED_COUNT_DIVISOR)):
+            cluster.remove_worker(key)
+            with self._choose_dealing():
+                cluster.add_worker(night.build_profile(1, "honest"))
+
     def _list_jobs(self, cohorts, group_index):
         night = self._night
         models = range(night.model_count)[:: -1 if group_index % 2 else 1]
@@ -267,19 +326,22 @@ class NightRun:
 
     def _start_groups(self):
         finished_count = len(self._groups) - len(self._unfinished)
-        while self._started_count < min(len(self._groups), finished_count + self._night.window):
-            self._upload_group(self._groups[self._started_count])
-            self._started_count += 1
+        max_count = min(len(self._groups), finished_count + self._night.window)
+        if self._started_count < max_count and not self._is_uploading:
+            self._started_count, self._is_uploading = self._started_count + 1, True
+            self._upload_group(self._started_count - 1)
 
-    def _upload_group(self, jobs):
-        """Each client uploads an equal part of the new matrices. A coordinator makes the second copy."""
-        cluster, (rows, inner, columns) = self.cluster, self._night.shape
-        widths = {job.a_id: rows for job in jobs} | {job.b_id: columns for job in jobs}
+    def _upload_group(self, index):
+        """The clients upload equal parts, but one local client a later group. A coordinator copies them."""
+        cluster, night, jobs = self.cluster, self._night, self._groups[index]
+        (rows, inner, columns), clients = night.shape, list(cluster.clients.values())
+        clients = [clients[index % len(clients)]] if index and night.has_local_clients else clients
+        widths = {job.a_id: rows for job in jobs} | {job.b_id: columns // night.scale_factor for job in jobs}
         size_bytes = (
             _INPUT_ENTRY_BYTES * inner * sum(widths[key] for key in widths.keys() - self._uploaded_ids)
         )
         self._uploaded_ids |= widths.keys()
-        routes = list(itertools.product(cluster.clients.values(), cluster.links))
+        routes = list(itertools.product(clients, cluster.links))
         progress = Counter()
 
         def finish_part():
@@ -287,10 +349,14 @@ class NightRun:
             if progress["parts"] == len(routes):
                 for client_id in cluster.clients:
                     cluster.submit_jobs([job for job in jobs if job.consumer_id == client_id], self._batch)
+                self._is_uploading = False
+                self._start_groups()
 
         for client, link in routes:
             part_bytes = size_bytes // len(routes)
-            cluster.copy_bytes("uploads", part_bytes, link, cluster.get_other_link(link))
+            links = [other for other in cluster.links if other is not link]
+            for other in links:
+                cluster.copy_bytes("uploads", part_bytes // len(links), link, other)
             cluster.count_client_bytes("uploads", part_bytes, client, link)
             client.link.start_transfer(0 if client.link is link else part_bytes, link, finish_part)
 
@@ -334,7 +400,7 @@ def describe_night(night):
     )
     gigabytes = {kind: size_bytes / job_count / 1e9 for kind, size_bytes in cluster.byte_counts.most_common()}
     total_bytes = cluster.byte_counts.total()
-    core_count = cluster.used_mac_count / WORKER.macs_per_second / duration_s
+    core_count = cluster.used_mac_count / night.core_macs_per_second / duration_s
     busy = {
         name: [getattr(link, name).busy_s / duration_s for link in cluster.links]
         for name in (*LinkRates._fields, "cores")
@@ -350,4 +416,5 @@ def describe_night(night):
         f"{total_bytes / duration_s / RAW_RATES.total / night.link_factor:.0%} of raw TCP; busy "
         + ", ".join(f"{name} {min(values):.0%} to {max(values):.0%}" for name, values in busy.items())
         + f"\n  workers: {core_count:.0f} cores' worth in used pieces; {len(cluster.excluded_keys)} excluded"
+        + f"\n  {run.meter.describe_phases()}"
     )

@@ -60,11 +60,15 @@ class Settings(NamedTuple):
     """Of each coordinator's machine. Its shards, its link's tunnel and its local clients share them."""
     shard_slowdown: float = 1.0
     """A shard's CPU time over that of the cost model."""
+    acknowledgement_delay_s: float = 0.0
+    """Of a tile, beyond the minimum round trip: the queues of busy tunnels and processors at both ends."""
+    probed_fraction: float = 1.0
+    """Of `coordinator_rates`. A probe finds less if a tunnel's cores are the limit."""
 
     @property
     def shard_rates(self) -> LinkRates | None:
         """What a probe of the links would find."""
-        totals = np.sum(self.coordinator_rates or [UNLIMITED_RATES], axis=0)
+        totals = self.probed_fraction * np.sum(self.coordinator_rates or [UNLIMITED_RATES], axis=0)
         rates = np.minimum(totals, self.uplink_bytes_per_second * np.array([1, 1, 2])) / self.shard_count
         return LinkRates(*rates.tolist()) if np.isfinite(rates).all() else None
 
@@ -266,7 +270,9 @@ class SimulatedCluster:
                 if consumer_id:
                     client = self.clients[consumer_id]
                     self.count_client_bytes("products", size_bytes, client, link)
-                    self._reads[block] = functools.partial(client.read_block, link, size_bytes, release)
+                    self._reads[block] = functools.partial(
+                        client.read_block, block.job, link, size_bytes, release
+                    )
                     self._start_reads(block.job)
                 else:
                     self.copy_bytes("products", size_bytes, link, self.get_other_link(link), release)

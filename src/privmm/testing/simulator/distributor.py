@@ -98,7 +98,8 @@ class SimulatedSession:
             self._cluster.uplink.send_bytes(size_bytes),
             worker.download_bytes(size_bytes),
         )
-        self._acknowledgements.append((arrived_at + self._clock.round_trip_s, size_bytes))
+        delay_s = self._clock.round_trip_s + self._cluster.settings.acknowledgement_delay_s
+        self._acknowledgements.append((arrived_at + delay_s, size_bytes))
         self._clock.call_at(arrived_at, self._deliver_payload, message, payload)
 
     def _deliver_frame(self, message: Message, payload: memoryview | None) -> None:
@@ -202,7 +203,9 @@ class SimulatedDistributor(SimulatedRole):
             heapq.heappop(self._source_queue)
             self._source_sizes[transfer] = size_bytes
             remote_bytes = int(max(0.0, 1 - 2 / len(cluster.links)) * size_bytes)
-            cluster.copy_bytes("chunks", remote_bytes, cluster.get_other_link(link), link)
+            cluster.copy_bytes(
+                f"{transfer.share.side} chunks", remote_bytes, cluster.get_other_link(link), link
+            )
             self._clock.call_at(self._clock.now, self.state.finish_step, transfer)
 
     def _record_holders(self, transfer: Transfer, holder_ids: set[bytes]) -> None:

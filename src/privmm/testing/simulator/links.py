@@ -1,15 +1,18 @@
 """Simulated network links, which carry bytes in the order of their requests."""
 
+import functools
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from privmm.planning.cost_model import LinkRates
 from privmm.testing.simulator.clock import Clock, Resource
 
 UNLIMITED_RATES = LinkRates(math.inf, math.inf, math.inf)
 _SLICE_BYTES = 4 << 20
-"""A long transfer has this much in the network at a time, like a shard's send window."""
+"""A transfer between two machines has this much in the network at a time. Tiles follow the SendWindow."""
+_READ_AHEAD_RANGE_COUNT = 32
 _CLIENT_CPU_S_PER_BYTE = 1.5e-9
 LINK_CPU_S_PER_BYTE = 4.7e-9
 """Of a tunnel on a machine's own cores, in either direction. See journal/third-night.md."""
@@ -24,14 +27,14 @@ class Link:
         self._clock, self.rates, self._core_count = clock, rates, core_count
         self.cores = Resource(clock)
         self.core_speed = 1.0
+        self.route_bytes_per_second = math.inf
+        """Of all transfers from this machine to any one other."""
+        self._routes = defaultdict[Link | None, Resource](lambda: Resource(clock))
         self.inbound, self.outbound, self.total = Resource(clock), Resource(clock), Resource(clock)
 
     def reserve_cpu_time(self, cpu_s: float) -> float:
         """Queue work on the machine's cores, and return when it ends."""
         return self.cores.reserve_time(cpu_s / self._core_count / self.core_speed)
-
-    def run_on_cores(self, cpu_s: float, on_done: Callable[[], object]) -> None:
-        self._clock.call_at(self.reserve_cpu_time(cpu_s), on_done)
 
     def receive_bytes(self, size_bytes: float) -> float:
         """Queue inbound bytes, and return when the last arrives."""
@@ -53,6 +56,7 @@ class Link:
             return
         slice_bytes = min(size_bytes, _SLICE_BYTES)
         done_at = max(self.send_bytes(slice_bytes), receiver.receive_bytes(slice_bytes) if receiver else 0)
+        done_at = max(done_at, self._routes[receiver].reserve_time(slice_bytes / self.route_bytes_per_second))
         self._clock.call_at(done_at, self.start_transfer, size_bytes - slice_bytes, receiver, on_done)
 
     def _carry_bytes(self, size_bytes: float) -> float:
@@ -74,29 +78,58 @@ class ShardProcessor(Resource):
         return self.free_at
 
 
+@dataclass
+class _Range:
+    sender: Link
+    size_bytes: float
+    is_read: bool = False
+    on_consumed: Callable[[], None] | None = None
+
+
 class SimulatedClient:
-    """A client machine, which uploads inputs and reads the blocks of its products from the shards."""
+    """A client machine. It reads each product in row order, and all together `read_ahead_bytes` ahead."""
 
-    _CONCURRENT_READ_COUNT = 4
+    def __init__(
+        self, clock: Clock, link: Link, read_ahead_bytes: int = 576 << 20, poll_period_s: float = 0.0
+    ) -> None:
+        """`link` may be a coordinator's. `poll_period_s` delays the news of a block, and its release."""
+        self._clock, self.link, self._poll_period_s = clock, link, poll_period_s
+        self._room_bytes: float = read_ahead_bytes
+        self._max_range_bytes = read_ahead_bytes / _READ_AHEAD_RANGE_COUNT
+        self._streams: dict[object, tuple[deque[_Range], deque[_Range]]] = {}
+        """By product: the ranges that are being read, and those that wait."""
 
-    def __init__(self, link: Link) -> None:
-        """`link` may be a coordinator's, if the client runs on that machine."""
-        self.link = link
-        self._waiting_reads = deque[tuple[Link, int, Callable[[], None]]]()
-        self._read_count = 0
+    def read_block(self, product: object, sender: Link, size_bytes: int, on_done: Callable[[], None]) -> None:
+        """Call it for the blocks of `product` in row order."""
+        count = math.ceil(size_bytes / self._max_range_bytes)
+        ranges = [_Range(sender, size_bytes / count) for _ in range(count)]
+        ranges[-1].on_consumed = on_done
+        self._clock.call_at(self._clock.now + self._poll_period_s, self._add_ranges, product, ranges)
 
-    def read_block(self, sender: Link, size_bytes: int, on_done: Callable[[], None]) -> None:
-        def finish_read() -> None:
-            self._read_count -= 1
-            on_done()
-            if self._waiting_reads:
-                self.read_block(*self._waiting_reads.popleft())
+    def _add_ranges(self, product: object, ranges: list[_Range]) -> None:
+        self._streams.setdefault(product, (deque(), deque()))[1].extend(ranges)
+        self._advance_stream(product)
 
-        def process_block() -> None:
-            self.link.run_on_cores(size_bytes * _CLIENT_CPU_S_PER_BYTE, finish_read)
+    def _advance_stream(self, product: object) -> None:
+        reading, waiting = self._streams[product]
+        while reading and reading[0].is_read:
+            self._room_bytes += (item := reading.popleft()).size_bytes
+            if item.on_consumed:
+                self._clock.call_at(self._clock.now + self._poll_period_s, item.on_consumed)
+        while waiting and (self._room_bytes > 0 or not reading):
+            reading.append(item := waiting.popleft())
+            self._room_bytes -= item.size_bytes
+            on_arrival = functools.partial(self._process_range, product, item)
+            item.sender.start_transfer(
+                item.size_bytes * (item.sender is not self.link), self.link, on_arrival
+            )
+        if not reading:
+            del self._streams[product]
 
-        if self._read_count == self._CONCURRENT_READ_COUNT:
-            self._waiting_reads.append((sender, size_bytes, on_done))
-        else:
-            self._read_count += 1
-            sender.start_transfer(0 if sender is self.link else size_bytes, self.link, process_block)
+    def _process_range(self, product: object, item: _Range) -> None:
+        processed_at = self.link.reserve_cpu_time(item.size_bytes * _CLIENT_CPU_S_PER_BYTE)
+        self._clock.call_at(processed_at, self._finish_range, product, item)
+
+    def _finish_range(self, product: object, item: _Range) -> None:
+        item.is_read = True
+        self._advance_stream(product)

@@ -46,6 +46,8 @@ class SimulatedProfile(NamedTuple):
     cpu_s_per_byte: float = WORKER_CPU_S_PER_BYTE
     """Of one thread, for each byte of a tile or a piece."""
     has_peer_port: bool = True
+    reported_bytes_per_second: float | None = None
+    """What its LinkMeter reads, if that is not `transfer_bytes_per_second`."""
 
     @property
     def transfer_bytes_per_second(self) -> float:
@@ -78,6 +80,7 @@ class SimulatedWorker:
         self._prefetched_at: dict[str, float] = {}
         self._traffic_s = 0.0
         """The time that bytes and peer roles have taken of the whole processor. They preempt a task."""
+        self.lost_share_count = 0
         self._unsent_events = deque[Event]()
         self._uploads = deque[tuple[str, Task, object]]()
         self._piece_count, self._reported_at, self._reconnect_at = 0, 0.0, 0.0
@@ -159,7 +162,8 @@ class SimulatedWorker:
 
     def get_status(self) -> WorkerStatus:
         profile = self.profile
-        speeds = self.state.compute_rate.get_rate(), profile.transfer_bytes_per_second
+        link_rate = profile.reported_bytes_per_second or profile.transfer_bytes_per_second
+        speeds = self.state.compute_rate.get_rate(), link_rate
         if profile.behavior == "misreport_memory":
             return WorkerStatus(64, 0, profile.thread_count, *speeds)
         status = WorkerStatus(
@@ -187,6 +191,7 @@ class SimulatedWorker:
     def send_report(self, message: Message, is_urgent: bool = True) -> None:
         """A report that is not urgent leaves with the next urgent one."""
         event: Event = WorkerReported(self.key, message)
+        self.lost_share_count += isinstance(message, messages.ShareLost)
         if isinstance(message, messages.Register):
             point, round_trip_s = self.identity.point, self._clock.round_trip_s
             event = WorkerJoined(self.key, message.status, message.sharing_ids, point, round_trip_s)
