@@ -1,11 +1,13 @@
 """The planner's choice of data paths, and of another code for a fleet that has grown."""
 
+import random
+
 import pytest
 
 from privmm.planning import memory
 from privmm.planning.cost_model import FleetSummary, LinkRates, estimate_workloads, get_peer_setup_time
 from privmm.planning.paths import DIRECT_PATHS, Paths
-from privmm.planning.planner import Factor, Problem, plan_product
+from privmm.planning.planner import BatchCode, Factor, Problem, plan_product
 
 BATCH = Problem(Factor(20_000, 2, 10, 4), Factor(2000, 2, 10, 5), 1000, 4, has_consumer=True)
 PRODUCT_BYTES = 6 * 20_000 * 2000
@@ -125,6 +127,40 @@ def test_a_batch_keeps_its_paths_when_the_workers_measure_lower_rates_under_its_
     problem = NIGHT._replace(batch_code=first.code, batch_paths=first.paths)
     later = plan_product(problem, NIGHT_FLEET._replace(**changes)).workload
     assert (later.code, later.paths) == (first.code, first.paths)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_no_measurement_changes_the_code_or_the_sharings_of_a_batch_on_peer_paths(seed):
+    choose, first = random.Random(seed).choice, plan_product(NIGHT, NIGHT_FLEET)
+    layout, worker_count, has_cached_a = first.layout, choose([270, 240, 215]), choose([False, True])
+    fleet = NIGHT_FLEET._replace(
+        usable_count=worker_count,
+        peer_count=worker_count,
+        excluded_count=30,
+        shard_count=choose([24, 20]),
+        macs_per_second=choose([4e10, 1.28e11, 2.56e11]),
+        link_bytes_per_second=choose([5e6, 3e7, 4e9]),
+        worker_cpu_s_per_byte=choose([2e-9, 8e-9, 3.2e-8]),
+    )
+    problem = NIGHT._replace(
+        left=NIGHT.left._replace(reuse_count=choose([40, 7, 1]), cached=(layout.a,) * has_cached_a),
+        right=NIGHT.right._replace(reuse_count=choose([10, 3, 1]), cached=(layout.b,)),
+        batch_code=layout.code,
+        batch_paths=first.workload.paths,
+        remaining_job_count=choose([None, 32, 256]),
+    )
+    later = plan_product(problem, fleet)
+    assert (later.layout.b, later.workload.paths) == (layout.b, first.workload.paths)
+    assert later.layout.a == layout.a or not has_cached_a
+
+
+def test_a_batch_returns_to_its_peer_paths_after_a_job_that_had_too_few_peers():
+    first = plan_product(NIGHT, NIGHT_FLEET)
+    batch = BatchCode.from_choice(first, 300, None)
+    problem = NIGHT._replace(batch_code=batch.code, batch_paths=batch.paths)
+    direct = plan_product(problem, NIGHT_FLEET._replace(peer_count=0))
+    assert direct.workload.paths == DIRECT_PATHS
+    assert BatchCode.from_choice(direct, 270, batch) == batch
 
 
 def test_the_policy_peers_applies_to_a_tiny_job_but_collects_nothing_with_an_entropy_device():

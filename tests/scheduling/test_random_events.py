@@ -77,6 +77,9 @@ class Model:
     def report_stall(self, run, responsive_count):
         assert run.run_id in self.jobs
 
+    def report_slowdown(self, run):
+        assert run.run_id in self.jobs
+
     # Faults and other changes.
 
     def add_worker(self):

@@ -206,6 +206,11 @@ class PlanStalled(Message, frozen=True):
     responsive_count: int
 
 
+class PlanSlowed(Message, frozen=True):
+    epoch: int
+    run: Run
+
+
 class TrafficReport(Message, frozen=True):
     epoch: int
     traffic: dict[str, Counters]
@@ -285,7 +290,9 @@ MainMessage = (
     | JobEvent
     | MemoryShortage
 )
-SchedulerReport = BlockReport | BlockLost | PlanOpened | PlanStalled | TrafficReport | FleetReport
+SchedulerReport = (
+    BlockReport | BlockLost | PlanOpened | PlanStalled | PlanSlowed | TrafficReport | FleetReport
+)
 ChildMessage = (
     OperandRequest
     | InvalidPieceReported

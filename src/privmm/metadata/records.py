@@ -133,7 +133,7 @@ class Plan(msgspec.Struct, frozen=True):
     reason: str
     planned_at: float = 0.0
     worker_count: int = 0
-    """The responsive workers at that time, and at least R."""
+    """The responsive workers at that time, or when its batch got this code if those were more. At least R."""
     limit: Limit = "compute"
     interleave_count: int = 1
     cost_s: float = 0.0

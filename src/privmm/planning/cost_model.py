@@ -114,6 +114,8 @@ class FleetSummary(NamedTuple):
     """Of a coordinator's cores: what `shard_rates` take, with TLS and any tunnel."""
     shared_core_count: int | None = None
     """The cores of the leader's machine, if most workers run on it too."""
+    has_slowed_machines: bool = False
+    """Whether `thread_counts` counts the machines of some size as smaller ones."""
 
     @property
     def has_slow_coordinator_links(self) -> bool:

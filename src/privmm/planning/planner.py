@@ -87,6 +87,7 @@ _PEER_PATH_PENALTY = 1.05  # The direct path has fewer parts that can fail, so i
 _MIN_PEER_SHARD_BYTES_PER_SECOND = 1.6e6
 """On a slower link, a collector's messages wait behind a send window for longer than their timeouts."""
 _CODE_CHANGE_PENALTY = 2.5  # A second code in a batch shares the other jobs' matrices twice.
+_FIXED_CODE_CHANGE_PENALTY = 1e6  # Only a lack of memory for the batch's code outweighs it.
 
 
 class PlanLimitError(PrivmmError):
@@ -113,9 +114,11 @@ class BatchCode(NamedTuple):
 
     @classmethod
     def from_choice(cls, choice: "Choice", worker_count: int, previous: "BatchCode | None") -> "BatchCode":
-        if previous and previous.code == choice.layout.code:
-            worker_count = previous.worker_count
-        return cls(choice.layout.code, worker_count, choice.workload.paths)
+        code, paths = choice.layout.code, choice.workload.paths
+        if previous and previous.code == code:
+            # A job for which too few peers were left does not end the batch's peer paths.
+            return previous._replace(paths=previous.paths if paths == DIRECT_PATHS else paths)
+        return cls(code, worker_count, paths)
 
     def is_outgrown(self, worker_count: int) -> bool:
         return worker_count >= _MIN_GAIN_FACTOR * self.worker_count
@@ -140,6 +143,19 @@ class Problem(NamedTuple):
     @property
     def job_count(self) -> int:
         return self.left.reuse_count * self.right.reuse_count
+
+    def is_code_fixed(self, fleet: FleetSummary) -> bool:
+        """Whether the batch keeps its live sharings, and takes no smaller code, whatever the estimates.
+
+        The load of peer paths lowers the rates that the workers measure, and a batch's last jobs look like
+        a small batch. Neither is a reason to send every share again.
+        """
+        return (
+            self.batch_code is not None
+            and self.batch_paths != DIRECT_PATHS
+            and _can_keep_code(self.batch_code, fleet)
+            and not fleet.has_slowed_machines
+        )
 
     def list_kept_codes(self) -> list[Code]:
         """Return the codes of the batch and of the live sharings."""
@@ -351,6 +367,9 @@ def _get_penalty(candidate: _Candidate, estimate: Estimate, problem: Problem, fl
     leaves_batch = batch_code not in (None, candidate.workload.code)
     penalty = _STREAM_TRANSPOSITION_PENALTY if problem.has_consumer else _TRANSPOSITION_PENALTY
     penalty = penalty**candidate.transposed * _PEER_PATH_PENALTY ** (candidate.workload.paths != DIRECT_PATHS)
+    is_larger = batch_code and candidate.workload.code.recovery_threshold > batch_code.recovery_threshold
+    if problem.is_code_fixed(fleet) and not (is_larger and problem.remaining_job_count):
+        return penalty * _FIXED_CODE_CHANGE_PENALTY ** (change_count + leaves_batch)
     if not (leaves_batch and problem.remaining_job_count):
         return penalty * _CODE_CHANGE_PENALTY ** max(change_count, leaves_batch)
     # At worst, the remaining jobs need all of the batch's shares again.
@@ -375,11 +394,13 @@ def _iterate_codes(transposed: bool, problem: Problem, fleet: FleetSummary) -> I
                 break
             rows = min(data_count // inner, a.width)
             splits |= {(rows, inner, columns), (rows, min(data_count // rows, problem.inner), columns)}
-    for code in problem.list_kept_codes():
-        if code.recovery_threshold <= _MAX_KEPT_RECOVERY_FRACTION * fleet.usable_count:
-            splits.add(code.splits)
+    splits |= {code.splits for code in problem.list_kept_codes() if _can_keep_code(code, fleet)}
     codes = (Code(*split, a.mask_count, b.mask_count, problem.prime_count) for split in sorted(splits))
     return (code for code in codes if code.recovery_threshold <= fleet.usable_count)
+
+
+def _can_keep_code(code: Code, fleet: FleetSummary) -> bool:
+    return code.recovery_threshold <= _MAX_KEPT_RECOVERY_FRACTION * fleet.usable_count
 
 
 def _find_cached(factor: Factor, code: Code, side: str, transposed: bool) -> Partition | None:

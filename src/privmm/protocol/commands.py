@@ -123,3 +123,6 @@ class Outbox(Protocol):
 
     def report_stall(self, run: Run, responsive_count: int) -> None:
         """The plan needs more workers than can serve it. `responsive_count` could serve another."""
+
+    def report_slowdown(self, run: Run) -> None:
+        """The plan still works, but the machines that it counts on have slowed down."""

@@ -120,6 +120,7 @@ def summarize_fleet(
         pace.effective_thread_counts or pace.thread_counts,
         pace.cache_bytes,
         worker_cpu_s_per_byte=2.0 ** round(math.log2(pace.cpu_s_per_byte)),
+        has_slowed_machines=pace.thread_fraction < 1,
     )
 
 

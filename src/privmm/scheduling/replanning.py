@@ -76,9 +76,11 @@ class PlanReviewer:
         outdated = [job for job in jobs if fleet.unresponsive and self._window.is_stalled(job)]
         # A code that only the large machines serve is slow once they are.
         max_fraction = fleet.pace.thread_fraction / tuning.SLOW_SIZE_FRACTION
-        outdated += [
+        for job in [
             job for job in jobs if job.spec.limit == "compute" and job.thread_fraction >= max_fraction
-        ]
+        ]:
+            job.thread_fraction = fleet.pace.thread_fraction
+            self._outbox.report_slowdown(job.spec.run)
         max_refused_count = tuning.MAX_REFUSED_FRACTION * len(fleet.usable)
         # Where the coordinators are the limit, more workers would gain nothing.
         exclusive = [

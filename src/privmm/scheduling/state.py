@@ -84,7 +84,7 @@ class Job:
     """Where its last block was lost. Its consumer may be unable to reach that coordinator."""
     progressed_at: float = 0.0
     thread_fraction: float = 1.0
-    """The pace's `thread_fraction` when the job started."""
+    """The pace's `thread_fraction` when the job started, or when its slowdown was reported."""
 
     @property
     def is_express(self) -> bool:

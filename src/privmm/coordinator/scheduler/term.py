@@ -139,11 +139,17 @@ class Term:
             self._send_to_main(messages.BlockLost(self.epoch, run_id, command.block_id))
 
     def report_stall(self, run: Run, responsive_count: int) -> None:
+        self._request_plan(messages.PlanStalled(self.epoch, run, responsive_count))
+
+    def report_slowdown(self, run: Run) -> None:
+        self._request_plan(messages.PlanSlowed(self.epoch, run))
+
+    def _request_plan(self, report: messages.PlanStalled | messages.PlanSlowed) -> None:
         if self._is_settled:
             fleet = self._scheduler.fleet
             if (fleet.unresponsive, fleet.pace.thread_fraction) != self._reported_health:
                 self._report_fleet()  # The next plan depends on it.
-            self._send_to_main(messages.PlanStalled(self.epoch, run, responsive_count))
+            self._send_to_main(report)
 
     def _handle_event(self, event: events.Event) -> None:
         self._event_count += 1

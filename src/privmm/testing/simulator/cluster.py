@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from privmm.coding.parameters import Layout, Partition
 from privmm.coordinator.control.jobs.holders import count_eligible_workers
-from privmm.planning.cost_model import LinkRates
+from privmm.planning.cost_model import FleetSummary, LinkRates
 from privmm.planning.paths import DIRECT_PATHS, DataPath
 from privmm.planning.planner import (
     BatchCode,
@@ -326,6 +326,11 @@ class SimulatedCluster:
             self._queue.set_running(run.run_id, False)
             self._start_jobs()
 
+    def review_code(self, run: Run) -> None:
+        active, fleet = self._jobs.get(run.run_id), self.scheduler.fleet
+        if active and active.layout and self._choose_plan(active)[0].layout.code != active.layout.code:
+            self.replan_job(run, len(fleet.usable - fleet.unresponsive))
+
     def _finish_job(self, run_id: str) -> None:
         self.finish_times[run_id] = self.clock.now
         job = self._jobs.pop(run_id).job
@@ -342,8 +347,11 @@ class SimulatedCluster:
             spec = self._jobs[run_id].spec = self._plan_job(run_id)
             self.clock.call_at(self.clock.now + COMMIT_LATENCY_S, self.term.send_event, events.StartJob(spec))
 
-    def _plan_job(self, run_id: str) -> JobSpec:
-        active, settings, fleet = self._jobs[run_id], self.settings, self.scheduler.fleet
+    def _choose_plan(
+        self, active: _ActiveJob
+    ) -> tuple[Choice, Problem, FleetSummary, dict[tuple[str, Partition], str]]:
+        """The last item holds the IDs of the usable sharing sets, by matrix ID and partition."""
+        settings, fleet = self.settings, self.scheduler.fleet
         job, batch, keys = active.job, active.batch, set(fleet.list_keys(fleet.usable))
         min_eligible_count = (1.0 if active.worker_limit else _MIN_ELIGIBLE_FRACTION) * len(keys)
         holder_ids = {self.workers[key].holder_id for key in keys}
@@ -384,26 +392,30 @@ class SimulatedCluster:
             [worker.status.memory_bytes for worker in fleet.iterate_workers(fleet.usable)],
             get_min_recovery_threshold(left.mask_count, right.mask_count),
         )
-        choice = self.choices[run_id] = sizes.choose_plan(
-            Problem(
-                left,
-                right,
-                job.shape[1],
-                PRIME_COUNT,
-                batch_code=batch_code,
-                batch_paths=batch.code.paths if batch.code else DIRECT_PATHS,
-                remaining_job_count=remaining_count,
-                previous=active.layout if active.finished_regions else None,
-                has_consumer=job.consumer_id is not None,
-            ),
-            summary,
-            has_stalled=active.worker_limit is not None,
+        problem = Problem(
+            left,
+            right,
+            job.shape[1],
+            PRIME_COUNT,
+            batch_code=batch_code,
+            batch_paths=batch.code.paths if batch.code else DIRECT_PATHS,
+            remaining_job_count=remaining_count,
+            previous=active.layout if active.finished_regions else None,
+            has_consumer=job.consumer_id is not None,
         )
+        choice = sizes.choose_plan(problem, summary, has_stalled=active.worker_limit is not None)
+        return choice, problem, summary, set_ids
+
+    def _plan_job(self, run_id: str) -> JobSpec:
+        active, fleet = self._jobs[run_id], self.scheduler.fleet
+        choice, problem, summary, set_ids = self._choose_plan(active)
+        job, batch, self.choices[run_id] = active.job, active.batch, choice
+        holder_ids = {self.workers[key].holder_id for key in fleet.list_keys(fleet.usable)}
         layout, position = choice.layout, self._queue.get_position(run_id)
-        if usable_count >= responsive_count:
+        if summary.usable_count >= (responsive_count := len(fleet.usable - fleet.unresponsive)):
             batch.code = BatchCode.from_choice(choice, responsive_count, batch.code)
         active.layout, active.worker_limit = layout, None
-        a, b = (right, left) if layout.a.transposed else (left, right)
+        a, b = problem.get_factors(layout.a.transposed)
 
         def choose_set_id(partition: Partition) -> str:
             matrix_id = job.a_id if partition.is_left_factor else job.b_id

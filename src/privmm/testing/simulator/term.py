@@ -64,6 +64,9 @@ class SimulatedTerm:
     def report_stall(self, run: Run, responsive_count: int) -> None:
         self.send_call(self._cluster.replan_job, run, responsive_count)
 
+    def report_slowdown(self, run: Run) -> None:
+        self.send_call(self._cluster.review_code, run)
+
     def _flush_commands(self, key: str) -> None:
         for command in () if self.is_closed else self._unsent_commands.pop(key, ()):
             self._clock.send_message(self._cluster.workers[key].receive_command, command)

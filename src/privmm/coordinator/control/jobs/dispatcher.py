@@ -216,6 +216,10 @@ class Dispatcher:
             case messages.PlanStalled(_, run, responsive_count):
                 if job := self._find_started_job(run):
                     self._handle_stall(job, responsive_count)
+            case messages.PlanSlowed(_, run):
+                job = self._find_started_job(run)
+                if job and self._planner.prefers_other_code(job.record, job.has_reported_block):
+                    self._handle_stall(job, self._planner.responsive_count)
             case messages.FleetReport():
                 previous_size, previous_count = self._get_fleet_size(), self._planner.responsive_count
                 self._set_workers({worker.name: worker for worker in report.workers})

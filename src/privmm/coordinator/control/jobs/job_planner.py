@@ -141,12 +141,14 @@ class JobPlanner:
             self._last_grouping = job.submitted_at, groups_by_b
         return self._last_grouping[1]
 
-    def _try_plan(self, job: JobRecord) -> tuple[planner.Problem, planner.Choice] | None:
+    def _try_plan(
+        self, job: JobRecord, has_reported_block: bool = False
+    ) -> tuple[planner.Problem, planner.Choice] | None:
         """Return what the job's plan would be now, if it can have one."""
         if 0 in job.shape or not self._has_inputs(job) or self.usable_count < self.get_min_worker_count(job):
             return None
         try:
-            problem = self._build_problem(job, self._list_usable_sets(job, ()), has_reported_block=False)
+            problem = self._build_problem(job, self._list_usable_sets(job, ()), has_reported_block)
             return problem, self._choose_plan(job, problem, may_wait=False)
         except Exception:  # `plan_job` raises it again, and fails the job.
             return None
@@ -172,6 +174,11 @@ class JobPlanner:
         if not (plan and batch_code):
             return False
         return batch_code.code != plan.layout.code and batch_code.worker_count > plan.worker_count
+
+    def prefers_other_code(self, job: JobRecord, has_reported_block: bool) -> bool:
+        """Only another code repays a new plan, which loses open cells and may send the shares again."""
+        trial = self._try_plan(job, has_reported_block)
+        return bool(job.plan and trial and trial[1].layout.code != job.plan.layout.code)
 
     def is_plan_usable(self, job: JobRecord) -> bool:
         """Whether the job has a plan that has not stalled, and whose sharings live."""
@@ -204,10 +211,11 @@ class JobPlanner:
         )
         choice = self._choose_plan(job, problem, may_wait)
         is_for_whole_fleet = (job.worker_limit or self.usable_count) >= self.responsive_count
+        batch_code = planner.BatchCode.from_choice(
+            choice, self.responsive_count, self._batch_codes.get(batch)
+        )
         if is_for_whole_fleet:
-            self._batch_codes[batch] = planner.BatchCode.from_choice(
-                choice, self.responsive_count, self._batch_codes.get(batch)
-            )
+            self._batch_codes[batch] = batch_code
         if len(self._batch_codes) > _MAX_BATCH_COUNT:
             self._batch_codes.popitem(last=False)
         new_sets: list[SharingSetRecord] = []
@@ -237,7 +245,9 @@ class JobPlanner:
             b_sharing_set_id=get_set_id(choice.layout.b),
             reason=choice.reason,
             planned_at=now,
-            worker_count=max(self.responsive_count, choice.layout.code.recovery_threshold),
+            worker_count=max(
+                self.responsive_count, batch_code.worker_count, choice.layout.code.recovery_threshold
+            ),
             limit=choice.estimate.limit,
             interleave_count=choice.interleave_count,
             cost_s=float(choice.estimate.healthy_s),
@@ -318,6 +328,9 @@ class JobPlanner:
             raise
         if is_unsettled and sizes.suits_top_workers(problem, fleet, choice):
             raise PlanDeferredError("workers are still connecting, and the first ones have little memory")
+        loses_code = problem.batch_paths != DIRECT_PATHS and not problem.is_code_fixed(fleet)
+        if is_unsettled and loses_code and job.worker_limit is None:
+            raise PlanDeferredError("the workers for the batch's code may still be connecting")
         return choice
 
     def _has_plan_for_responsive_workers(self, problem: planner.Problem, min_count: int) -> bool:
