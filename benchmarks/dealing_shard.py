@@ -36,9 +36,10 @@ from privmm.protocol.peer_messages import PeerEndpoint
 from privmm.protocol.specs import SegmentSpec
 from privmm.protocol.tls_sockets import accept_tls_connections, open_tls_connection
 
-CODE = Code(27, 1, 2, 30, 30, 4)
-WORKER_COUNT, SLICE_COUNT, MEMORY_BYTES, DEALER_MEMORY_BYTES = 270, 186, 3328 << 20, 11 << 20
-SEGMENTS = {"a": (8721, 45, 46 / 40), "b": (4000, 39, 8 / 10)}
+CODE = Code(36, 1, 2, 30, 30, 4)
+WORKER_COUNT, SLICE_COUNT, MEMORY_BYTES, DEALER_MEMORY_BYTES = 270, 213, 3328 << 20, 11 << 20
+TILE_SIZE = (1 << 22) // CODE.stride
+SEGMENTS = {"a": (4167, 37, 48 / 40), "b": (4000, 78, 8 / 10)}
 """The width, the tiles, and the number of such segments for each job."""
 
 
@@ -86,7 +87,7 @@ class Shard:
         segments = SegmentStore(self, self, MEMORY_BYTES)
         arguments = MEMORY_BYTES, self.totals, lambda _: None, print
         self.state = Distributor(self, self.directory, self, segments, *arguments).state
-        self._values = np.random.default_rng(0).integers(-(2**15), 2**15, (8721, 10080), np.int16)
+        self._values = np.random.default_rng(0).integers(-(2**15), 2**15, (4167, 20_000), np.int16)
 
     async def read_region(self, chunks, rows, columns):
         return self._values[: rows[1] - rows[0], : columns[1] - columns[0]].copy()
@@ -96,7 +97,7 @@ class Shard:
         record = SharingSetRecord(
             id=set_id,
             matrix_id=side,
-            partition=Partition(CODE, side, False, (0, SEGMENTS[side][0]), (0, 20_000), 1 << 16),
+            partition=Partition(CODE, side, False, (0, SEGMENTS[side][0]), (0, 20_000), TILE_SIZE),
             expires_at=math.inf,
             keys=os.urandom(32),
             holder_ids=b"".join(session.holder_id for session in self.active.values()),

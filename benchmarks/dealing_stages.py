@@ -36,7 +36,12 @@ def measure_stages(side: Side) -> dict[str, float]:
     """Return the CPU-seconds of one tile, for all workers together."""
     exponents, generator = CODE.get_exponents(side), np.random.default_rng(0)
     slicing = Slicing(
-        CODE.prime_count, exponents, SLICE_COUNT, CODE.get_mask_count(side), [TILE_SIZE] * TILE_COUNT
+        CODE.prime_count,
+        exponents,
+        SLICE_COUNT,
+        CODE.get_mask_count(side),
+        [TILE_SIZE] * TILE_COUNT,
+        len(POINTS) // 2,
     )
     coefficients = generator.integers(-2000, 2000, (CODE.prime_count, len(exponents), TILE_SIZE), np.int16)
     powers, key = build_vandermonde(POINTS, exponents, CODE.prime_count), os.urandom(32)

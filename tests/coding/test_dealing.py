@@ -50,7 +50,7 @@ class Dealing:
         packed = self.subshares[row, start : start + prime_count * get_packed_size(lengths[position])]
         values = unpack_rows(packed[None], prime_count, lengths[position])[0][:, 0]
         index = self.generator.integers(prime_count), self.generator.integers(lengths[position])
-        values[index] += -1 if values[index] > 0 else 1
+        values[index] += (row + 1) * (-1 if values[index] > 0 else 1)  # Equal errors would only change z.
         packed[:] = pack_residues(values)
 
     def rebuild(self, rows):
@@ -63,7 +63,7 @@ class Dealing:
 @pytest.mark.parametrize("tile_sizes", [[1], [5, 5, 3], [49, 50], [4096, 1001]])
 @pytest.mark.parametrize(("slice_count", "mask_count"), [(1, 0), (1, 1), (7, 0), (7, 3), (180, 30)])
 def test_any_threshold_of_subshares_gives_the_direct_tiles(tile_sizes, slice_count, mask_count):
-    slicing = Slicing(3, EXPONENTS, slice_count, mask_count, tile_sizes)
+    slicing = Slicing(3, EXPONENTS, slice_count, mask_count, tile_sizes, center=2000)
     dealing = Dealing(slicing, slicing.threshold + 3)
     rows = dealing.generator.permutation(slicing.threshold + 3)
     assert dealing.rebuild(rows[: slicing.threshold]) == (True, set())

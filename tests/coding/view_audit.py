@@ -130,10 +130,11 @@ class View:
             sharing = np.zeros((shape[0], shape[1] * shape[2]), np.int64)
             sharing[-slicing.mask_count :, : slicing.tile_sizes[position]] = known[1]
             slices = sharing.reshape(shape).swapaxes(0, 1).reshape(slicing.slice_count, -1)
-            rows = rows - evaluate(slices, range(slicing.slice_count), values, prime)
-            exponents = range(slicing.slice_count, slicing.threshold)
-            if (z := self._solve("z", dict(zip(values, rows, strict=True)), exponents, prime)) is not None:
-                terms.append(np.vstack([slices, z]))
+            offsets = [(point - slicing.center) % prime for point in values]
+            rows = rows - evaluate(slices, range(slicing.mask_count, slicing.threshold), offsets, prime)
+            rows_by_offset = dict(zip(offsets, rows, strict=True))
+            if (z := self._solve("z", rows_by_offset, range(slicing.mask_count), prime)) is not None:
+                terms.append(np.vstack([z, slices]))
         return terms if len(terms) == slicing.prime_count else None
 
     def _check_subshares(self, slicing, position, terms, records_by_point):
@@ -152,10 +153,8 @@ class View:
                 column = evaluate(
                     by_exponent.reshape(len(by_exponent), -1), slicing.exponents, [point], prime
                 )
-                dealer_points = [record.sender.point for record in records]
-                expected = evaluate(
-                    column.reshape(-1, length), range(slicing.threshold), dealer_points, prime
-                )
+                offsets = [(record.sender.point - slicing.center) % prime for record in records]
+                expected = evaluate(column.reshape(-1, length), range(slicing.threshold), offsets, prime)
                 if not np.array_equal(expected, rows % prime):
                     raise AuditError(f"the worker at {point} got a subshare that is not F(y, {point})")
 

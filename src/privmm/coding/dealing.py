@@ -3,11 +3,12 @@
 The flat residues of one tile of a sharing f(x) are cut into m slices f_k(x). With T uniform polynomials
 z_t(x) that have f's exponents:
 
-    F(y, x) = sum_{k<m} f_k(x) y^k + sum_{t<T} z_t(x) y^(m + t)
+    F(y, x) = sum_{t<T} z_t(x) (y - c)^t + sum_{k<m} f_k(x) (y - c)^(T + k)
 
 The dealer at point y gets the coefficients of F(y, .), and serves the subshare F(y, x) to the recipient at
-point x. Any m + T subshares give every f_k(x), which together are the recipient's tile. The exponents of
-the z_t are consecutive, so the inputs of any T dealers are uniform whatever f is.
+point x. Any m + T subshares give every f_k(x), which together are the recipient's tile. The z_t have the
+lowest exponents, so the inputs of any T dealers are uniform whatever f is, even with one of them at c.
+The public center c lies amid the dealers' points, since y and 2c - y are evaluated for the cost of one.
 """
 
 import itertools
@@ -28,6 +29,7 @@ from privmm.field.panels import BLOCK_DEPTH
 from privmm.field.polynomial import build_interpolation_matrix, build_vandermonde
 from privmm.field.primes import MAX_POINT, Buffer, Bytes, Residues, get_packed_size
 from privmm.field.reed_solomon import locate_errors
+from privmm.field.slice_evaluation import evaluate_slices
 from privmm.field.tasks import unpack_rows
 
 _NONCE_SIZE_BYTES = 12
@@ -118,19 +120,14 @@ def deal_tile(
 
     `fill_uniform` gets a prime's index and a flat array. Its residues are z, and must never be used again.
     """
+    _check_points(dealer_points)
     prime_count, exponent_count, size = coefficients.shape
     length = divide_up(size, slicing.slice_count)
-    full_count, remainder = divmod(size, length)
-    terms = np.empty((prime_count, slicing.threshold, exponent_count, length), np.int16)
-    slices = terms[:, : slicing.slice_count].swapaxes(1, 2)
-    slices[:, :, :full_count] = coefficients[..., : size - remainder].reshape(*slices.shape[:2], -1, length)
-    slices[:, :, full_count:] = 0
-    if remainder:
-        slices[:, :, full_count, :remainder] = coefficients[..., size - remainder :]
-    for prime_index, masks in enumerate(terms[:, slicing.slice_count :]):
-        fill_uniform(prime_index, masks.reshape(-1))
-    powers = build_powers(tuple(dealer_points), tuple(range(slicing.threshold)), prime_count)
-    return multiply_and_pack(powers, terms.reshape(prime_count, slicing.threshold, -1))
+    masks = np.empty((prime_count, slicing.mask_count, exponent_count * length), np.int16)
+    for prime_index, prime_masks in enumerate(masks):
+        fill_uniform(prime_index, prime_masks.reshape(-1))
+    offsets = [point - slicing.center for point in dealer_points]
+    return evaluate_slices(masks, coefficients, slicing.slice_count, offsets)
 
 
 def evaluate_subshares(slicing: Slicing, dealer_tiles: Sequence[Buffer], points: Sequence[int]) -> Bytes:
@@ -158,8 +155,9 @@ def rebuild_tiles(
         position, used_rows = len(tiles), rows[: slicing.threshold]
         length, columns = slices[position]
         if matrix is None:
-            used_points = [points[row] for row in used_rows]
-            matrix = build_interpolation_matrix(used_points, range(slicing.slice_count), slicing.prime_count)
+            offsets = [points[row] - slicing.center for row in used_rows]
+            exponents = range(slicing.mask_count, slicing.threshold)
+            matrix = build_interpolation_matrix(offsets, exponents, slicing.prime_count)
         values, wrong_indexes = unpack_rows(subshares[used_rows, columns], slicing.prime_count, length)
         if not wrong_indexes:
             residues = multiply(matrix, values).reshape(slicing.prime_count, -1)
@@ -193,9 +191,12 @@ def _iterate_slices(slicing: Slicing) -> Iterator[tuple[int, slice]]:
 
 @lru_cache(maxsize=64)
 def build_powers(points: tuple[int, ...], exponents: tuple[int, ...], prime_count: int) -> Residues:
-    """Return the matrix that evaluates a sharing, or a dealing of it, at workers' points."""
-    if not all(
-        1 <= point <= MAX_POINT for point in points
-    ):  # F(0, .) is a slice of f, and f(0) is plaintext.
-        raise ValueError(f"every point must be from 1 to {MAX_POINT}")
+    """Return the matrix that evaluates a sharing at workers' points."""
+    _check_points(points)
     return build_vandermonde(points, exponents, prime_count)
+
+
+def _check_points(points: Sequence[int]) -> None:
+    """f(0) is plaintext, and a larger point equals another one modulo a prime."""
+    if not all(1 <= point <= MAX_POINT for point in points):
+        raise ValueError(f"every point must be from 1 to {MAX_POINT}")

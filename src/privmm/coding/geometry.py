@@ -96,6 +96,8 @@ class Slicing(msgspec.Struct, frozen=True, array_like=True):
     mask_count: int
     tile_sizes: list[int]
     """In residues of one prime."""
+    center: int = 0
+    """The dealing's polynomial is in powers of a dealer's point less this."""
 
     @property
     def threshold(self) -> int:

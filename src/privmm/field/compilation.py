@@ -1,6 +1,16 @@
 """Compilation of every kernel ahead of its first call."""
 
-from privmm.field import bilinear_forms, crt, gemm, ghash, integer_check, packed_rows, polynomial, tasks  # noqa: F401
+from privmm.field import (  # noqa: F401
+    bilinear_forms,
+    crt,
+    gemm,
+    ghash,
+    integer_check,
+    packed_rows,
+    polynomial,
+    slice_evaluation,
+    tasks,
+)
 from privmm.field.jit import Kernel
 
 

@@ -21,6 +21,7 @@ from privmm.field.jit import SCRATCH_SIZE, Kernel, define_subroutine, get_addres
 from privmm.field.microkernel import LEFT_STRIDE, multiply_panel
 from privmm.field.panels import BLOCK_DEPTH, PANEL_WIDTH, PackedMatrix, get_panels_size
 from privmm.field.primes import PRIMES, Residues
+from privmm.field.reduction import add_residues
 from privmm.field.simd import INT16, Value, define_intrinsic, emit_loop
 from privmm.field.strassen import PRODUCT_STRIDE, TILE_ROW_COUNT, TILE_WIDTH
 from privmm.field.validation import check_array, check_output, check_prime_count, make_rows_contiguous
@@ -112,9 +113,8 @@ def _add_residues(target: Value, source: Value, count: Value, prime: Value) -> N
     for lane_count, first, step_count in ((32, 0, count >> 5), (1, count & -32, count & 31)):
         with emit_loop(step_count) as step:
             offset, vector_type = (step * lane_count + first) * 2, ir.VectorType(INT16, lane_count)
-            total = (target + offset).load(vector_type) + (source + offset).load(vector_type)
-            total = total.compare(">", prime >> 1).select(total - prime, total)
-            (target + offset).store((total + (prime >> 1)).compare("<", 0).select(total + prime, total))
+            total, addend = ((address + offset).load(vector_type) for address in (target, source))
+            (target + offset).store(add_residues(total, addend, prime))
 
 
 @define_subroutine

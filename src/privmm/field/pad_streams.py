@@ -26,6 +26,7 @@ from privmm.field.packing import (
 )
 from privmm.field.panels import PANEL_WIDTH, WORD_SIZE, get_panels_size, interleave_rows
 from privmm.field.primes import PRIMES, Bytes, get_packed_size
+from privmm.field.reduction import add_residues
 from privmm.field.simd import (
     INT16X32,
     INT64,
@@ -87,9 +88,7 @@ def _add_range(
             _sample_block(_load_vectors(row + block * BLOCK_SIZE, 3), spare, prime)
         ):
             target = residues + block * (2 * BLOCK_LENGTH) + index * VECTOR_SIZE
-            total = target.load(INT16X32) + (codes - half) * sign
-            total = total.compare(">", half).select(total - prime, total)
-            target.store((total + half).compare("<", 0).select(total + prime, total))
+            target.store(add_residues(target.load(INT16X32), (codes - half) * sign, prime))
     return stop - spare.value
 
 

@@ -24,6 +24,13 @@ def join_pairs(even: Value, odd: Value) -> Value:
     return even.reinterpret_lanes(INT16).shuffle(indices, odd.reinterpret_lanes(INT16))
 
 
+def add_residues(first: Value, second: Value, prime: Value) -> Value:
+    """Return the canonical sum of two int16 vectors of canonical residues."""
+    total, half = first + second, prime >> 1
+    total = total.compare(">", half).select(total - prime, total)
+    return (total + half).compare("<", 0).select(total + prime, total)
+
+
 def reduce_sums(even: Value, odd: Value, prime: Value) -> Value:
     """Return interleaved int16 values from 0 to prime - 1, congruent to any int32 `even` and `odd`.
 

@@ -14,7 +14,7 @@ from privmm.protocol.dealing_messages import DealingCommand, DealingPeerMessage,
 from privmm.protocol.peer_messages import DirectoryUpdate, Lease, LeaseRequest, PeerEndpoint
 from privmm.protocol.specs import Rate, ShareSpec, WorkerStatus
 
-PROTOCOL_VERSION = 7
+PROTOCOL_VERSION = 8
 STATUS_INTERVAL_S = 3.0
 IDLE_STATUS_INTERVAL_S = 5.0
 MAX_SHARE_COUNT = 4096

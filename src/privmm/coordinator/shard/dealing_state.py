@@ -133,7 +133,8 @@ class DealingState:
         if not (holders := [s for s in transfer.awaited_tiles if gate.admits_session(s, wall_time)]):
             return None
         slice_count = max(slice_count, self._count_slices_after_exclusions(transfer, len(dealers_by_point)))
-        positions, slicing = _choose_tiles(transfer, transfer.find_next_tile(holders), slice_count)
+        center = statistics.median_low(dealers_by_point or [0])
+        positions, slicing = _choose_tiles(transfer, transfer.find_next_tile(holders), slice_count, center)
         dealers = {session: self._get_index(session) for session in dealers_by_point.values()}
         dealing = transfer.dealing = Dealing(
             os.urandom(messages.DEALING_ID_BYTES), transfer, positions, slicing, dealers, now
@@ -290,7 +291,7 @@ class DealingState:
         return entry.peer_index
 
 
-def _choose_tiles(transfer: Transfer, position: int, slice_count: int) -> tuple[range, Slicing]:
+def _choose_tiles(transfer: Transfer, position: int, slice_count: int, center: int) -> tuple[range, Slicing]:
     """Divide the transfer's tiles from `position` on equally among few dealings, and return the first."""
     geometry, share = transfer.geometry, transfer.share
     max_count = count_dealing_tiles(geometry, slice_count, transfer.command.dealer_memory_bytes)
@@ -300,4 +301,4 @@ def _choose_tiles(transfer: Transfer, position: int, slice_count: int) -> tuple[
     tile_sizes = [math.prod(share.get_tile_shape(transfer.tiles[index])[1:]) for index in positions]
     code = geometry.code
     exponents, mask_count = code.get_exponents(share.side), code.get_mask_count(share.side)
-    return positions, Slicing(code.prime_count, exponents, slice_count, mask_count, tile_sizes)
+    return positions, Slicing(code.prime_count, exponents, slice_count, mask_count, tile_sizes, center)
