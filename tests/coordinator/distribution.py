@@ -34,6 +34,8 @@ class Session:
     def get_min_round_trip_s(self):
         return 0.0
 
+    get_max_round_trip_s = get_min_round_trip_s
+
     def send_payload(self, message, payload):
         self.tiles.append(message.tile_index)
         self.payloads.append(payload)

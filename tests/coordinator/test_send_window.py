@@ -101,3 +101,21 @@ def test_the_window_fills_the_link_of_the_shard_and_no_more():
     assert count_tiles_in_transit(1e8, 1e9, [0.001] * 9 + [10.0]) <= 3, "one worker enlarges the window"
     assert count_tiles_in_transit(1e8, 1e7, [0.001] * 10) >= 1e8 / 1e7
     assert count_tiles_in_transit(1e8, 1e9, [0.08] * 10) >= 1e8 * 0.08 / TILE_BYTES
+
+
+def measure_window_bytes(shard_bytes_per_second, loaded_round_trips_s):
+    window, workers = create_window(len(loaded_round_trips_s))
+    for worker, value in zip(workers, loaded_round_trips_s, strict=True):
+        worker.get_min_round_trip_s, worker.get_max_round_trip_s = lambda: 0.001, lambda value=value: value
+    window.set_rates(shard_bytes_per_second, 4e9, workers)
+    return (len(fill_window(window)) - 1) * TILE_BYTES
+
+
+def test_the_window_covers_the_round_trip_of_busy_machines():
+    assert measure_window_bytes(1.5e8, [0.021] * 10) >= 1.5e8 * 0.021 - TILE_BYTES
+
+
+def test_late_acknowledgements_enlarge_the_window_only_within_its_bounds():
+    assert measure_window_bytes(3e7, [10.0] * 10) == 1 << 20, "a thin uplink's own queue enlarges the window"
+    assert measure_window_bytes(5e8, [10.0] * 10) == 4 << 20
+    assert measure_window_bytes(1.5e8, [0.001] * 9 + [10.0]) == 1 << 20, "one worker enlarges the window"

@@ -74,6 +74,8 @@ class Worker(RoleRouter):
     def get_min_round_trip_s(self):
         return 0.0
 
+    get_max_round_trip_s = get_min_round_trip_s
+
     def send_message(self, message):
         self.send_payload(message, None)
 

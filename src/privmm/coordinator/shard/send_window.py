@@ -15,6 +15,9 @@ from privmm.planning.cost_model import SLOWDOWN
 from privmm.planning.quorums import count_malicious_workers
 
 _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 1 << 20, 12 << 20
+_MAX_LOADED_ROUND_TRIP_S, _MAX_LOADED_WINDOW_BYTES = 0.03, 4 << 20
+"""Busy cores and delayed acknowledgements lengthen the round trip, and the window covers that up to these.
+On a full link the window's own queue lengthens it too. See journal/send-window.md."""
 _TYPICAL_TILE_BYTES = 1 << 19
 _MIN_TRANSFER_BYTES = 1 << 13
 _MIN_POLL_INTERVAL_S, _MAX_POLL_INTERVAL_S = 0.004, 0.025
@@ -62,8 +65,10 @@ class SendWindow:
         round_trip_s = statistics.median([session.get_min_round_trip_s() for session in sample] or [0.0])
         tile_s = SLOWDOWN * _TYPICAL_TILE_BYTES / link_bytes_per_second
         transit_s = tile_s + round_trip_s + _MIN_POLL_INTERVAL_S
-        size_bytes = int(shard_bytes_per_second * transit_s)
-        self._limit_bytes = min(max(size_bytes, _MIN_WINDOW_BYTES), _MAX_WINDOW_BYTES)
+        loaded_s = statistics.median([session.get_max_round_trip_s() for session in sample] or [0.0])
+        loaded_bytes = shard_bytes_per_second * min(loaded_s, _MAX_LOADED_ROUND_TRIP_S)
+        size_bytes = max(shard_bytes_per_second * transit_s, min(loaded_bytes, _MAX_LOADED_WINDOW_BYTES))
+        self._limit_bytes = min(max(int(size_bytes), _MIN_WINDOW_BYTES), _MAX_WINDOW_BYTES)
         self._tile_timeout_s = max(
             min(_MAX_TRANSFER_S, self._limit_bytes / _MIN_BYTES_PER_SECOND),
             self._limit_bytes / (_MIN_LINK_FRACTION * shard_bytes_per_second),

@@ -70,6 +70,9 @@ class SimulatedSession:
     def get_min_round_trip_s(self) -> float:
         return self._clock.round_trip_s
 
+    def get_max_round_trip_s(self) -> float:
+        return self._clock.round_trip_s + self._cluster.settings.acknowledgement_delay_s
+
     def add_cost(self, cost_s: float) -> None:
         """No simulated worker floods a shard, so it has no budget."""
 
