@@ -91,31 +91,39 @@ def decode_open_cells(harness, is_read):
     return {shard for shard, _ in harness.list_commands(OpenCell)}
 
 
-def start_local_consumer(is_read):
+def start_local_consumers(lag_count):
+    """Start a consumer on each machine. That of c0 is `lag_count` blocks behind the others."""
     harness = create_harness(3_700_000, ["b-0", *(f"a-{index}" for index in range(99))])
-    add_job(harness, "first", 99, consumer="part", local_coordinators=frozenset(["c0"]))
-    decode_open_cells(harness, is_read)
+    for name in ("c0", "c1", "c2"):
+        spec = build_spec(
+            name,
+            99,
+            a="a",
+            b="b",
+            reused="ab",
+            consumer=name,
+            local_coordinators=frozenset([name]),
+            block_offset=0 if name == "c0" else lag_count,
+        )
+        harness.send_event(events.StartJob(spec))
+    harness.advance()
     return harness
 
 
-def test_machine_whose_consumer_leaves_blocks_unread_still_decodes_for_it():
-    harness = start_local_consumer(is_read=False)
-    assert "c0/0" in decode_open_cells(harness, is_read=False)
-    assert harness.scheduler.window.saturated_coordinators == {"c0"}
+@pytest.mark.parametrize("is_read", [False, True])
+def test_machine_that_is_behind_decodes_for_its_own_consumer_and_for_no_other(is_read):
+    harness = start_local_consumers(40)
+    assert "c0/0" in decode_open_cells(harness, is_read)
+    blocks = harness.scheduler.window.blocks.values()
+    assert {block.job.spec.run.consumer_id for block in blocks if block.shard.name == "c0/0"} == {"c0"}
 
 
-@pytest.mark.parametrize(("is_read", "expected_names"), [(True, set(SHARDS)), (False, {"c1/0", "c2/0"})])
-def test_machine_whose_consumer_leaves_blocks_unread_gets_no_segment_or_other_block(is_read, expected_names):
-    harness = start_local_consumer(is_read)
-    decode_open_cells(harness, is_read)
-    add_job(harness, "second", 3, a="other")
+@pytest.mark.parametrize(("lag_count", "expected_names"), [(0, set(SHARDS)), (40, {"c1/0", "c2/0"})])
+def test_machine_that_is_behind_gets_no_segment(lag_count, expected_names):
+    harness = start_local_consumers(lag_count)
+    decode_open_cells(harness, is_read=True)
+    add_job(harness, "second", 3, a="other", group=(1,))
     assert {shard for shard, _ in harness.list_commands(SendSegment)} == expected_names
-
-    harness = start_local_consumer(is_read)
-    add_job(harness, "second", 99, consumer="other part", local_coordinators=frozenset(["c1"]))
-    decode_open_cells(harness, is_read)
-    blocks = harness.scheduler.window.jobs["second"].blocks.values()
-    assert {block.shard.name for block in blocks} == expected_names
 
 
 @pytest.mark.parametrize(("cache_share_count", "expected_counts"), [(100, [0, 5, 10, 15]), (35, [0] * 4)])

@@ -21,17 +21,22 @@ class Outcome(NamedTuple):
     local_fraction: float
 
 
+def create_harness(**status):
+    harness = Harness(worker_count=0, shard_count=0)
+    for coordinator in COORDINATORS:
+        for index in range(2):
+            harness.send_event(events.ShardJoined(f"{coordinator}/{index}", THREE_CELL_MEMORY_BYTES))
+    for index in range(20):
+        harness.add_worker(f"w{index}", **status)
+    return harness
+
+
 def run_cells(job_counts, slowdowns=(1, 1, 1, 1), is_local=True, stuck_consumer=None):
     """Run `job_counts[i]` jobs for a consumer on coordinator i. Each shard decodes its cells in turn.
 
     `stuck_consumer` has the most urgent jobs, and reads no block. Its blocks count in no result.
     """
-    harness, generator = Harness(worker_count=0, shard_count=0), random.Random(0)
-    for coordinator in COORDINATORS:
-        for index in range(2):
-            harness.send_event(events.ShardJoined(f"{coordinator}/{index}", THREE_CELL_MEMORY_BYTES))
-    for index in range(20):
-        harness.add_worker(f"w{index}")
+    harness, generator = create_harness(), random.Random(0)
     for coordinator, job_count in zip(COORDINATORS, job_counts, strict=True):
         for index in range(job_count):
             local_coordinators = frozenset([coordinator] if is_local else [])
@@ -91,6 +96,79 @@ def test_other_shards_take_the_blocks_of_a_machine_that_is_behind(job_counts, sl
     outcome = run_cells(job_counts, slowdowns)
     assert outcome.duration_s < 1.1 * baseline.duration_s
     assert outcome.local_fraction > min_local_fraction
+
+
+def start_parts(harness, block_counts, block_offsets):
+    for name, count, offset in zip(COORDINATORS, block_counts, block_offsets, strict=True):
+        fields = {"local_coordinators": frozenset([name]), "block_offset": offset}
+        harness.send_event(
+            events.StartJob(build_spec(name, count, a="a", consumer=name, reused="ab", **fields))
+        )
+    harness.advance()
+
+
+def run_lagging_part(block_counts, remote_read_s):
+    """Return the outcome of c0's consumer, whose further blocks precede the others' first.
+
+    A shard decodes a block in 1 s. A consumer reads in order, a local block at once.
+    """
+    harness, step_s = create_harness(), 0.125
+    start_parts(harness, block_counts, [block_counts[0] - count for count in block_counts])
+    window, now, decoded_at, read_at, local_count = harness.scheduler.window, 0.0, {}, {}, 0
+    while window.jobs["c0"].blocks:
+        now += step_s
+        for shard in harness.scheduler.fleet.live_shards:
+            cell_id = min((key for key, c in window.cells.items() if c.block.shard is shard), default=None)
+            if cell_id is not None and now >= decoded_at.setdefault(cell_id, now + 1 - step_s):
+                harness.send_event(events.CellClosed(cell_id))
+        for job in window.jobs.values():
+            for _, block in sorted(job.blocks.items()):
+                read_s = remote_read_s * job.is_remote_shard(block.shard)
+                if block.cells or now < read_at.setdefault(block, now + read_s):
+                    break
+                local_count += block.shard.coordinator == job.spec.run.consumer_id == "c0"
+                harness.send_event(events.ReleaseBlock(block.id))
+        harness.advance()
+    return Outcome(now, local_count / block_counts[0])
+
+
+@pytest.mark.parametrize("other_count", [1, 100], ids=["last blocks", "behind"])
+def test_lagging_part_that_reads_remote_blocks_slowly_is_no_slower_than_its_machine_alone(other_count):
+    """A read takes as long as the machine needs for six blocks, as in the measured night."""
+    outcome = run_lagging_part([200, *[other_count] * 3], remote_read_s=3)
+    assert outcome.local_fraction > 0.75
+    assert outcome.duration_s <= 200 / 2
+
+
+def test_lagging_part_that_reads_remote_blocks_quickly_uses_all_machines():
+    assert run_lagging_part([200, 1, 1, 1], remote_read_s=0).duration_s < 1.2 * 200 / 8
+
+
+@pytest.mark.parametrize(("column_group_count", "expected_count"), [(1, 3), (5, 5)])
+def test_part_whose_shards_are_absent_gets_few_remote_blocks_but_whole_rows(
+    column_group_count, expected_count
+):
+    harness = create_harness()
+    harness.add_job(
+        "job", 99, groups=column_group_count, consumer="part", local_coordinators=frozenset(["c9"])
+    )
+    assert len(harness.scheduler.window.blocks) == expected_count
+
+
+def test_part_that_is_far_behind_leaves_early_cells_to_the_others():
+    harness = create_harness()
+    start_parts(harness, [400] * 4, [0, 300, 300, 300])
+    counts = Counter(cell.job.spec.run.consumer_id for cell in harness.scheduler.window.early_cells.values())
+    assert counts["c0"] == max(counts.values()) < 2 * min(counts[name] for name in COORDINATORS)
+
+
+def test_machines_take_turns_if_a_workers_memory_cannot_hold_a_side_b_for_each():
+    harness = create_harness(memory_bytes=3_000_000)
+    start_parts(harness, [20] * 4, [0, 0, 20, 20])
+    assert {block.job.spec.run.consumer_id for block in harness.scheduler.window.blocks.values()} == {
+        "c0",
+        "c1",
+    }
 
 
 @pytest.mark.parametrize("local_job_count", [0, 2, 4])

@@ -1,6 +1,5 @@
 """Which shard sends a long segment. Any shard can, so segments even out the load of the machines."""
 
-import itertools
 import statistics
 from collections import Counter, defaultdict
 from typing import NamedTuple
@@ -96,10 +95,9 @@ class SegmentBalancer:
 
     def _choose_shard(self, shards: list[FleetShard]) -> FleetShard | None:
         """Return None until the least loaded shard is free. A busier one would keep the share in transit."""
-        fleet, window = self._fleet, self._window
-        shards = [
-            shard for shard in shards if shard.coordinator not in window.saturated_coordinators
-        ] or shards
+        fleet, locality = self._fleet, self._window.locality
+        lagging_names = locality.find_lagging_coordinators()
+        shards = [shard for shard in shards if shard.coordinator not in lagging_names] or shards
         if not (free_shards := [shard for shard in shards if shard.queued_bytes < fleet.free_backlog_bytes]):
             return None
         loads, shard_counts = self._measure_loads(), Counter(shard.coordinator for shard in fleet.live_shards)
@@ -109,10 +107,8 @@ class SegmentBalancer:
 
         if min(shards, key=get_load) not in free_shards:
             return None
-        # The blocks of a machine that is behind would otherwise go to others, and cross two links.
-        for job, _ in itertools.islice(window.iterate_pending_blocks(), len(window.cells)):
-            for name in job.spec.local_coordinators:
-                loads[name] += window.get_next_block_size(job)
+        for name, size_bytes in locality.backlog_bytes.items():
+            loads[name] += size_bytes
         # The shards of a machine take turns, since each keeps the projections of its segments.
         return min(free_shards, key=lambda shard: (get_load(shard), self._order_counts[shard.name]))
 

@@ -26,7 +26,7 @@ _MAX_REQUEST_COUNT = 1024
 """Of a size class. It replaces MAX_RUNNING_JOB_COUNT in that division for the first job of a request."""
 _JOB_OVERHEAD_S = 0.005
 """The coordinators' time for any job, which a plan's estimate omits."""
-_LOCAL_MEMORY_FRACTION = 0.75
+LOCAL_MEMORY_FRACTION = 0.75
 """Of a worker's memory. The rest holds the stripes in use, and the shares in transit."""
 _LOCAL_SKEW_FRACTION = 0.4
 """Of a job's blocks: from the start of the first job that advances with others until that of the last."""
@@ -60,7 +60,7 @@ def should_group_by_b(layout: Layout, a_count: int, b_count: int, fleet: FleetSu
 def count_local_jobs(layout: Layout, fleet: FleetSummary) -> int:
     """Return how many consumers' jobs may advance together. Each needs its side b in a worker's memory."""
     room_bytes = min(
-        _LOCAL_MEMORY_FRACTION * fleet.worker_memory_bytes, fleet.worker_cache_bytes - layout.a.resident_bytes
+        LOCAL_MEMORY_FRACTION * fleet.worker_memory_bytes, fleet.worker_cache_bytes - layout.a.resident_bytes
     )
     return max(1, int(room_bytes // layout.b.resident_bytes))
 

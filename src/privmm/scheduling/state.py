@@ -1,6 +1,8 @@
 """The scheduler's record of shares, jobs, blocks, cells and tasks."""
 
 import enum
+import itertools
+import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -71,6 +73,8 @@ class Job:
     pending: list[int]
     """The blocks that have yet to open, in descending order."""
     recovery_threshold: int
+    block_bytes: int = 0
+    """Of its first block."""
     blocks: dict[int, "Block"] = field(default_factory=dict)
     """By index: those that are open, or that await the consumer."""
     early_cells: dict[int, "Cell"] = field(default_factory=dict)
@@ -96,22 +100,24 @@ class Job:
         """On slow links a worker would finish pieces faster than it can send them, and all would be late."""
         return self.spec.limit != "link"
 
+    @property
+    def starts_new_rows(self) -> bool:
+        """Of its next block. A consumer reads whole rows in order, so no limit may hold back any other."""
+        index = self.pending[-1]
+        return index > self.last_opened_index and index % self.spec.layout.b.range_count == 0
+
     def is_remote_shard(self, shard: FleetShard) -> bool:
         """Whether the consumer is on a coordinator's machine, and `shard` is on another."""
         return bool(self.spec.local_coordinators) and shard.coordinator not in self.spec.local_coordinators
 
-    def count_readable_bytes(self) -> int:
-        """Return the size of the decoded blocks that follow no missing one. A consumer reads in order."""
-        size_bytes, part_count = 0, self.spec.layout.a.part_count
-        for index, block in sorted(self.blocks.items()):
-            if (
-                block.cells
-                or block.opened_part_count < part_count
-                or (self.pending and self.pending[-1] < index)
-            ):
-                break
-            size_bytes += block.size_bytes
-        return size_bytes
+    def list_readable_blocks(self) -> list["Block"]:
+        """Return the decoded blocks that follow no missing one. A consumer reads in order."""
+        stop_index, part_count = self.pending[-1] if self.pending else math.inf, self.spec.layout.a.part_count
+
+        def is_readable(block: Block) -> bool:
+            return not block.cells and block.opened_part_count == part_count and block.index < stop_index
+
+        return list(itertools.takewhile(is_readable, map(self.blocks.__getitem__, sorted(self.blocks))))
 
     def get_priority(self, block_index: int) -> Priority:
         return self.spec.size_class, self.spec.group, self.spec.block_offset + block_index, self.sequence

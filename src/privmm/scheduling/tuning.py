@@ -39,8 +39,12 @@ CONSUMER_MEMORY_FRACTION = 0.5
 MAX_BORROWING_FACTOR = 3
 """While that memory has room, a consumer may use this many times its quota. Otherwise the jobs of all
 consumers would advance together, and a worker would need all their shares of B in memory at once."""
-UNREAD_QUOTA_FRACTION = 0.5
-"""Of the quota without borrowing. A consumer that leaves more unread is taken to lack its machine's cores."""
+MAX_LAG_BLOCKS_PER_SHARD = 3
+"""Times the cluster's shards: about one window. Others take the work of a machine that is further behind."""
+REMOTE_BLOCK_MEMORY_FRACTION = 0.25
+"""Of one shard's memory for cells: the initial limit of a consumer's blocks on other machines."""
+MAX_READABLE_FRACTION = 0.5
+"""Of a consumer's blocks. If more are decoded and wait for it, its reads are the limit."""
 URGENT_MEMORY_FRACTION = 0.1
 """A cell may exceed a shard's capacity by this much if a less urgent class fills it, so small jobs never
 wait."""

@@ -4,8 +4,8 @@ import bisect
 import heapq
 import itertools
 import operator
-from collections import Counter
-from collections.abc import Callable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -14,6 +14,7 @@ from privmm.protocol.commands import CloseBlock, OpenCell, Outbox, Preload, Task
 from privmm.protocol.specs import JobSpec
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet, FleetShard
+from privmm.scheduling.locality import Locality, PendingBlock
 from privmm.scheduling.peer_roles import PeerRoles
 from privmm.scheduling.shard_speeds import ShardSpeeds
 from privmm.scheduling.shares import ShareTracker
@@ -42,8 +43,7 @@ class Window:
         """The open cells that lack pieces, most urgent first."""
         self.early_cells: dict[int, Cell] = {}
         """By cell ID, oldest first."""
-        self.saturated_coordinators: set[str] = set()
-        """They work only for their own consumers, which no other machine can relieve of reading."""
+        self.locality = Locality(fleet, self.jobs.values())
         self.may_open = False
         self._has_moved = False
         """Whether cells have opened since early cells were last added."""
@@ -54,21 +54,25 @@ class Window:
 
     def add_job(self, spec: JobSpec) -> None:
         pending = sorted(spec.block_indexes, reverse=True)
-        self.jobs[spec.run.run_id] = Job(spec, next(self._ids), pending, spec.layout.code.recovery_threshold)
+        (top, bottom), (left, right) = spec.layout.get_block_region(0)
+        size_bytes, threshold = (
+            get_product_buffer_bytes(bottom - top, right - left),
+            spec.layout.code.recovery_threshold,
+        )
+        self.jobs[spec.run.run_id] = Job(spec, next(self._ids), pending, threshold, size_bytes)
         self.may_open = True
 
-    def iterate_pending_blocks(self) -> Iterator[tuple[Job, int]]:
-        """Yield the job and the index of each block that has yet to open, most urgent first.
+    def iterate_pending_blocks(self) -> Iterator[PendingBlock]:
+        """Yield the blocks that have yet to open, in the order in which they are expected to.
 
         The blocks of `stalled_jobs` are left out, and those of a consumer that is over its quota come last.
         """
-        jobs = (job for job in self.jobs.values() if job not in self.stalled_jobs)
-        blocks = (zip(itertools.repeat(job), reversed(job.pending)) for job in jobs)
-        full_ids = self._find_full_consumers()
-        return heapq.merge(
-            *blocks,
-            key=lambda block: (block[0].spec.run.consumer_id in full_ids, block[0].get_priority(block[1])),
-        )
+        full_ids, tiers = self._find_full_consumers(), defaultdict[tuple[bool, int], list[Job]](list)
+        for job in self.jobs.values():
+            if job.pending and job not in self.stalled_jobs:
+                tiers[job.spec.run.consumer_id in full_ids, job.spec.size_class].append(job)
+        for key in sorted(tiers):
+            yield from self.locality.merge_blocks(tiers[key])
 
     def list_reused_shares(self, job: Job, block_index: int, part_index: int) -> list[Share]:
         """Return the shares of a cell that other cells use too, and that are sent ahead of the tasks."""
@@ -98,33 +102,27 @@ class Window:
         self.may_open, self._has_moved = False, True
         if not self._fleet.usable:
             return
-        self.saturated_coordinators = self._find_saturated_coordinators()
+        self.locality.update_backlogs()
         max_count = count_window_cells(len(self._fleet.live_shards))
         class_counts = Counter(cell.task.size_class for cell in self.cells.values())
         for partial_block in list(self._partial_blocks):
             self._open_parts(partial_block, max_count, class_counts)
         queue = sorted((job.get_priority(job.pending[-1]), job) for job in self.jobs.values() if job.pending)
         consumer_count = self._count_consumers()
-
-        def may_open_block(job: Job) -> bool:
-            return (
-                class_counts[job.spec.size_class] < max_count
-                and job not in self.stalled_jobs
-                and not self._awaits_consumer(job, consumer_count)
-                and self._roles.may_open_cell(job, *self.get_block_shares(job, job.pending[-1], 0))
-            )
-
-        while queue:
-            if not may_open_block(job := queue[0][1]):
-                heapq.heappop(queue)
+        free_names = {shard.coordinator for shard in self._fleet.live_shards}
+        while queue and free_names:
+            _, job = heapq.heappop(queue)
+            if (
+                class_counts[job.spec.size_class] >= max_count
+                or job in self.stalled_jobs
+                or not (names := self.locality.find_coordinators(job) & free_names)
+                or self._awaits_consumer(job, consumer_count)
+                or not self._roles.may_open_cell(job, *self.get_block_shares(job, job.pending[-1], 0))
+            ):
                 continue
-            if not (shard := self._choose_shard(job)):
-                return
-            if job.is_remote_shard(shard) and (local_choice := self._find_local_block(job, may_open_block)):
-                job, shard = local_choice
-                queue = sorted(item for item in queue if item[1] is not job)
-            else:
-                heapq.heappop(queue)
+            if not (shard := self._choose_shard(job, names)):
+                free_names -= names  # No less urgent block may take the memory that this one waits for.
+                continue
             block = self._open_block(job, shard)
             self._open_parts(block, max_count, class_counts)
             if job.pending:
@@ -204,10 +202,7 @@ class Window:
         return fleet.count_points(fitting & fleet.usable - fleet.unresponsive) < job.recovery_threshold
 
     def _awaits_consumer(self, job: Job, consumer_count: int) -> bool:
-        """A consumer reads whole rows in order, so a lost block and the rest of a row ignore its quota."""
-        index, consumer_id = job.pending[-1], job.spec.run.consumer_id
-        starts_new_rows = index > job.last_opened_index and index % job.spec.layout.b.range_count == 0
-        if consumer_id is None or not starts_new_rows:
+        if (consumer_id := job.spec.run.consumer_id) is None or not job.starts_new_rows:
             return False
         return self._consumer_bytes[consumer_id] > self._get_quota_bytes(consumer_count)
 
@@ -229,19 +224,9 @@ class Window:
         quota_bytes = self._get_quota_bytes(self._count_consumers())
         return {key for key, size_bytes in self._consumer_bytes.items() if size_bytes > quota_bytes}
 
-    def _find_saturated_coordinators(self) -> set[str]:
-        """Return the machines of the consumers that leave many decoded blocks unread."""
-        max_bytes = tuning.UNREAD_QUOTA_FRACTION * self._get_pool_bytes() / max(1, self._count_consumers())
-        unread_bytes, names = Counter[str | None](), set[str]()
-        for job in self.jobs.values():
-            if job.blocks and job.spec.local_coordinators:
-                unread_bytes[job.spec.run.consumer_id] += job.count_readable_bytes()
-                if unread_bytes[job.spec.run.consumer_id] > max_bytes:
-                    names |= job.spec.local_coordinators
-        return names
-
     def _reserve_block(self, block: Block, sign: int) -> None:
         block.shard.reserved_bytes += sign * block.size_bytes
+        self.locality.reserve_block(block, sign)
         if consumer_id := block.job.spec.run.consumer_id:
             self._consumer_bytes[consumer_id] += sign * block.size_bytes
             self._consumer_bytes = +self._consumer_bytes
@@ -259,8 +244,8 @@ class Window:
             if is_idle or shard.reserved_bytes + size_bytes <= fraction * shard.speed * shard.capacity_bytes:
                 yield shard
 
-    def _choose_shard(self, job: Job) -> FleetShard | None:
-        """Return the least loaded shard with room for the next block of `job`."""
+    def _choose_shard(self, job: Job, coordinators: set[str]) -> FleetShard | None:
+        """Return the least loaded shard of `coordinators` with room for the next block of `job`."""
         a, b = self.get_block_shares(job, job.pending[-1], 0)
         home = a.segments[0].shard if len(a.segments) == 1 else None
 
@@ -270,32 +255,9 @@ class Window:
             return (shard.cell_count + 1) / shard.speed - lead, shard.reserved_bytes
 
         shards = self._iterate_shards(_get_block_size(a, b) + _get_cell_size(a, b), job)
-        names = {shard.coordinator for shard in self._fleet.live_shards}
-        names = names - {job.avoided_coordinator} or names
-        if job.spec.local_coordinators:
-            # A consumer reads remote blocks more slowly, so without its own machine it would stay behind.
-            names = names - (self.saturated_coordinators - job.spec.local_coordinators) or names
-        shards = (shard for shard in shards if shard.coordinator in names)
-        return min(shards, key=get_load, default=None)
-
-    def _find_local_block(
-        self, urgent_job: Job, may_open_block: Callable[[Job], bool]
-    ) -> tuple[Job, FleetShard] | None:
-        """Return a job whose consumer's machine has a free shard, to open before `urgent_job`.
-
-        The search ends after a window's length of blocks. Those of a machine that is behind accumulate in
-        that range until it holds no other, and then go to remote shards. So no shard stays idle.
-        """
-        consumer_ids = {urgent_job.spec.run.consumer_id}
-        for job, _ in itertools.islice(self.iterate_pending_blocks(), len(self.cells)):
-            if job.spec.size_class != urgent_job.spec.size_class:
-                continue
-            if job.spec.local_coordinators and job.spec.run.consumer_id not in consumer_ids:
-                consumer_ids.add(job.spec.run.consumer_id)
-                shard = self._choose_shard(job) if may_open_block(job) else None
-                if shard and not job.is_remote_shard(shard):
-                    return job, shard
-        return None
+        return min(
+            (shard for shard in shards if shard.coordinator in coordinators), key=get_load, default=None
+        )
 
     def _open_block(self, job: Job, shard: FleetShard) -> Block:
         size_bytes = self.get_next_block_size(job)
@@ -327,8 +289,8 @@ class Window:
         blocks = [] if job.is_preloaded else [(job, block_index)]
         job.is_preloaded = True
         if block_index == job.spec.layout.block_count // 2:
-            later_jobs = (item for item in self.jobs.values() if item.pending and not item.is_preloaded)
-            if next_job := min(later_jobs, key=lambda item: item.get_priority(0), default=None):
+            later_jobs = (item for item, _ in self.iterate_pending_blocks() if not item.is_preloaded)
+            if next_job := next(later_jobs, None):
                 blocks.append((next_job, next_job.pending[-1]))
         for item, index in blocks:
             item.is_preloaded, b = True, self.get_block_shares(item, index, 0)[1]
