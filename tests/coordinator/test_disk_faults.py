@@ -209,6 +209,23 @@ async def test_start_on_another_store_deletes_no_chunk(tmp_path, store):
         await wait_until_async(lambda: list_owners(cluster) == {"first"})
 
 
+async def test_deletion_in_the_former_store_spares_a_matrix_restored_on_the_present_one(tmp_path):
+    async with ChunkCluster(tmp_path, 1, with_maintenance=True) as cluster:
+        [node], present_directory = cluster.nodes, tmp_path / "present"
+        for matrix_id in ("m", "later"):
+            await create_matrix(cluster, matrix_id)
+        await cluster.write_record(MatrixRecord, "m", None)
+        await wait_until_async(lambda: list_owners(cluster) == {"later"})
+        await restart_on_store(cluster, present_directory)
+        await create_matrix(cluster, "m")
+        for directory in (tmp_path, tmp_path, present_directory):
+            await restart_on_store(cluster, directory)
+            assert list_owners(cluster) == {"m", "later"}
+        await check_matrix(cluster, node, "m")
+        await cluster.write_record(MatrixRecord, "m", None)
+        await wait_until_async(lambda: list_owners(cluster) == {"later"})
+
+
 async def test_upgrade_preserves_nothing_if_the_store_knows_the_coordinator(tmp_path):
     async with ChunkCluster(tmp_path, 1, with_maintenance=True) as cluster:
         [node] = cluster.nodes

@@ -92,9 +92,10 @@ class Preserver:
             is_upgrade = not saved.has_deletion_records
         if is_known_store:
             self.chunk_ids |= file_ids & self._preserved.saved_ids
-        elif self._absent_checkpoint and await store.includes_checkpoint(self._absent_checkpoint):
-            self.chunk_ids |= file_ids
-            self._absent_checkpoint = None
+        elif saved and self._absent_checkpoint and await store.includes_checkpoint(self._absent_checkpoint):
+            # The former store has returned. Its deletions prove nothing about the other store's files.
+            self.chunk_ids |= file_ids - self._index.references.keys()
+            self._absent_checkpoint = saved.current
         else:
             self.chunk_ids |= file_ids
             self._absent_checkpoint = self._absent_checkpoint or (saved.current if saved else _NO_CHECKPOINT)
