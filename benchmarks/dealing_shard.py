@@ -38,8 +38,8 @@ from privmm.protocol.tls_sockets import accept_tls_connections, open_tls_connect
 
 CODE = Code(36, 1, 2, 30, 30, 4)
 WORKER_COUNT, SLICE_COUNT, MEMORY_BYTES, DEALER_MEMORY_BYTES = 270, 213, 3328 << 20, 11 << 20
-TILE_SIZE = (1 << 22) // CODE.stride
-SEGMENTS = {"a": (4167, 37, 48 / 40), "b": (4000, 78, 8 / 10)}
+TILE_SIZES = {"a": (1 << 22) // CODE.stride, "b": 1 << 16}
+SEGMENTS = {"a": (4167, 37, 48 / 40), "b": (4000, 39, 8 / 10)}
 """The width, the tiles, and the number of such segments for each job."""
 
 
@@ -97,7 +97,7 @@ class Shard:
         record = SharingSetRecord(
             id=set_id,
             matrix_id=side,
-            partition=Partition(CODE, side, False, (0, SEGMENTS[side][0]), (0, 20_000), TILE_SIZE),
+            partition=Partition(CODE, side, False, (0, SEGMENTS[side][0]), (0, 20_000), TILE_SIZES[side]),
             expires_at=math.inf,
             keys=os.urandom(32),
             holder_ids=b"".join(session.holder_id for session in self.active.values()),

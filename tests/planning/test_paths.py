@@ -179,3 +179,10 @@ def test_a_batch_changes_its_code_for_a_larger_fleet_if_the_remaining_jobs_repay
     code = plan_product(problem, small).layout.code
     problem = problem._replace(batch_code=code, remaining_job_count=remaining_job_count)
     assert (plan_product(problem, small._replace(usable_count=280)).layout.code != code) == is_changed
+
+
+def test_each_side_has_tiles_that_suit_its_own_number_of_coefficients():
+    """A model has half the coefficients of a cohort. Short tiles cost its dealing a fifth more CPU time."""
+    layout = plan_product(NIGHT, NIGHT_FLEET).layout
+    sizes = [side.tile_size * len(layout.code.get_exponents(side.side)) for side in (layout.a, layout.b)]
+    assert max(sizes) <= 1 << 22 and layout.b.tile_size == 1 << 16

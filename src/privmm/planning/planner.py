@@ -573,8 +573,11 @@ def _build_layout(candidate: _Candidate, problem: Problem) -> Layout:
     b_bounds = _split_ranges(
         previous.b.bounds if previous else (0, b.width), candidate.group_count, code.column_splits
     )
-    tile_size = min(_MAX_TILE_SIZE, _MAX_TILE_COEFFICIENT_COUNT // code.stride)
+    a_tile_size, b_tile_size = (
+        min(_MAX_TILE_SIZE, _MAX_TILE_COEFFICIENT_COUNT // len(code.get_exponents(side)))
+        for side in ("a", "b")
+    )
     return Layout(
-        candidate.a_cached or Partition(code, "a", transposed, a_bounds, inner_bounds, tile_size),
-        candidate.b_cached or Partition(code, "b", transposed, b_bounds, inner_bounds, tile_size),
+        candidate.a_cached or Partition(code, "a", transposed, a_bounds, inner_bounds, a_tile_size),
+        candidate.b_cached or Partition(code, "b", transposed, b_bounds, inner_bounds, b_tile_size),
     )
