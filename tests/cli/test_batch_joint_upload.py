@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from privmm.client import upload
-from privmm.client.batch import joint_upload
+from privmm.client.batch import joint_upload, matrices
 from privmm.client.batch.joint_upload import JointMatrices
 from privmm.client.upload import ChunkSender
 from tests.waiting import wait_until
@@ -86,3 +86,21 @@ def test_slices_of_parts_that_fail_are_sent_by_the_inviting_part(client, sent_ch
     futures = start_parts(client, "failures")
     assert [future.result().computed_count for future in futures if not future.exception()] == [1]
     assert max(sent_chunks.values()) == 14
+
+
+@pytest.mark.parametrize(("disk_fraction", "is_local"), [(2 / 3, True), (1e-12, False)])
+def test_large_cohort_has_its_first_copy_on_the_local_disk_if_it_fits(
+    client, monkeypatch, disk_fraction, is_local
+):
+    preferences, send_chunk = set(), ChunkSender.send_chunk
+
+    def record_preference(sender, values, *arguments):
+        if values.shape == COHORT.shape:
+            preferences.add(sender._prefers_local)
+        send_chunk(sender, values, *arguments)
+
+    monkeypatch.setattr(matrices, "GROUP_BYTES", COHORT.nbytes)
+    monkeypatch.setattr(matrices, "_MAX_LOCAL_DISK_FRACTION", disk_fraction)
+    monkeypatch.setattr(ChunkSender, "send_chunk", record_preference)
+    assert [future.result().computed_count for future in start_parts(client, f"local{is_local}")] == [1, 1, 1]
+    assert preferences == {is_local}

@@ -62,20 +62,23 @@ def test_job_whose_result_bits_save_primes_has_one_inner_part():
     assert layout.a.part_count == 1 or prime_count == count_product_primes(inner_count, 16, 16, None)
 
 
-@expect_failure("wide_product_chunks_read_repeatedly")
 def test_blocks_of_a_wide_product_download_each_chunk_about_once(harness, client, monkeypatch):
-    harness.finishes_jobs, read_frame, chunk_ids = True, ChunkTransfer.read_frame, []
+    harness.finishes_jobs, download_frame, sizes_bytes = True, ChunkTransfer._download_frame, []
 
-    async def count_frame(transfer, chunk):
+    async def count_frame(transfer, *arguments):
+        frame = await download_frame(transfer, *arguments)
         if transfer is client._connection.transport.chunks:
-            chunk_ids.append(chunk.id)
-        return await read_frame(transfer, chunk)
+            sizes_bytes.append(frame.size)
+        return frame
 
     monkeypatch.setattr("privmm.client.job.MAX_BLOCK_BYTES", 8 * 1000)
-    monkeypatch.setattr(ChunkTransfer, "read_frame", count_frame)
-    job = client.submit(client.upload(np.ones((20, 1), int)), client.upload(np.ones((1, 1000), int)))
-    list(job.iterate_blocks())
-    assert len(chunk_ids) <= 2 * len(set(chunk_ids))
+    a, b = np.arange(20).reshape(20, 1), np.arange(1000).reshape(1, 1000)
+    job = client.submit(client.upload(a), client.upload(b))
+    monkeypatch.setattr(ChunkTransfer, "_download_frame", count_frame)
+    job.result()
+    whole_bytes = sum(sizes_bytes)
+    assert np.array_equal(np.concatenate(list(job.iterate_blocks())), a @ b)
+    assert 0 < sum(sizes_bytes) - whole_bytes < 1.1 * whole_bytes
 
 
 @expect_failure("stored_products_exceed_client_memory")

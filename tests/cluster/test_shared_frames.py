@@ -8,9 +8,11 @@ import pytest
 from aiohttp import test_utils
 
 from privmm.chunks.format import MAX_PAYLOAD_BYTES, CorruptChunkError, encode_frame
-from privmm.chunks.shared_frames import SHARED_FRAME_HEADER, SLOT_COUNT, read_shared_frame, share_frame
+from privmm.chunks.shared_frames import SHARED_FRAME_HEADER, SLOT_COUNT, SharedFrameReader, share_frame
 from privmm.client.batch import block_reader
 from tests.cluster.support import TIMEOUT_S, draw_inputs, start_cluster
+
+READER = SharedFrameReader(1 << 30)
 
 
 def build_frame(index, size_bytes=MAX_PAYLOAD_BYTES):
@@ -22,6 +24,22 @@ def request_location(frame, peer_host="127.0.0.1", is_accepted=True):
     headers = {SHARED_FRAME_HEADER: "1"} if is_accepted else {}
     response = share_frame(test_utils.make_mocked_request("GET", "/", headers, transport=transport), frame)
     return None if response is None else response.headers[SHARED_FRAME_HEADER]
+
+
+def read_shared_frame(*arguments, before_copy=lambda: None):
+    copies = []
+    READER.read_frame(*arguments, lambda frame: before_copy() or copies.append(frame.copy()))
+    return copies[0]
+
+
+def test_slot_that_is_overwritten_after_its_checksum_is_detected():
+    def overwrite_ring():
+        for _ in range(SLOT_COUNT):
+            request_location(build_frame(2))
+
+    frame = build_frame(1)
+    with pytest.raises(CorruptChunkError, match="reused"):
+        read_shared_frame(request_location(frame), frame.size, "chunk-1", before_copy=overwrite_ring)
 
 
 def test_only_a_local_requester_that_asks_gets_a_large_frame_shared():
@@ -56,22 +74,42 @@ def test_descriptor_of_another_process_with_the_same_id_is_not_opened(tmp_path):
 
 
 def test_consumer_gets_the_product_whether_or_not_it_can_read_shared_frames(monkeypatch):
-    outcomes = []
+    outcomes, read_frame = [], SharedFrameReader.read_frame
 
     def check_product(product, blocks):
         assert np.array_equal(np.concatenate(list(blocks)), expected)
 
-    def read_or_fail(*arguments):
-        frame = read_shared_frame(*arguments)
+    def read_or_fail(reader, location, size_bytes, chunk_id, copy_frame):
+        """A read that fails has copied wrong values."""
+        read_frame(reader, location, size_bytes, chunk_id, lambda frame: copy_frame(frame ^ bool(error_type)))
         outcomes.append(error_type)
         if error_type:
             raise error_type("injected")
-        return frame
 
-    monkeypatch.setattr(block_reader, "read_shared_frame", read_or_fail)
+    monkeypatch.setattr(SharedFrameReader, "read_frame", read_or_fail)
     with start_cluster(4, 1) as cluster, cluster.connect() as client:
         for seed, error_type in enumerate((None, CorruptChunkError, PermissionError)):
             a, b, expected = draw_inputs(seed, 16_000, 8, 1000)
             summary = client.run_batch({"a": a}, {"b": b}, consumer=check_product, deadline_s=TIMEOUT_S)
             assert (summary.succeeded_count, summary.failures) == (1, {})
             assert error_type in outcomes
+
+
+@pytest.mark.parametrize("row_count", [3, 300], ids=["body", "shared"])
+def test_ranges_lower_than_a_chunk_transfer_only_their_rows(monkeypatch, row_count):
+    sizes_bytes, decode_frame = [], block_reader.decode_frame
+
+    def check_product(product, blocks):
+        assert np.array_equal(np.concatenate(list(blocks)), expected)
+
+    def count_frame(frame, *arguments, **options):
+        sizes_bytes.append(frame.size)
+        return decode_frame(frame, *arguments, **options)
+
+    monkeypatch.setattr(block_reader, "_MAX_RANGE_BYTES", 8 * 1000 * row_count)
+    monkeypatch.setattr(block_reader, "decode_frame", count_frame)
+    a, b, expected = draw_inputs(0, 20 * row_count, 8, 1000)
+    with start_cluster(4, 1) as cluster, cluster.connect() as client:
+        summary = client.run_batch({"a": a}, {"b": b}, consumer=check_product, deadline_s=TIMEOUT_S)
+    assert (summary.succeeded_count, summary.failures) == (1, {})
+    assert 0 < sum(sizes_bytes) < expected.nbytes

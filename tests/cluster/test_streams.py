@@ -360,17 +360,17 @@ def test_jobs_finish_while_any_etcd_member_is_frozen(replicated_cluster):
 @pytest.mark.parametrize("reachable_count", [2, 0])
 def test_stream_needs_only_some_of_the_coordinators(replicated_cluster, monkeypatch, reachable_count):
     """Each failed read takes as long as the retry timeout."""
-    cluster, read_frame, failed_ids = replicated_cluster, BlockReader.read_frame, []
+    cluster, copy_part, failed_ids = replicated_cluster, BlockReader.copy_part, []
     ports = {node.config.endpoint.get_data_port(0) for node in cluster.coordinators[reachable_count:]}
 
-    async def read_unless_cut_off(reader, chunk):
+    async def read_unless_cut_off(reader, chunk, *region):
         if int(chunk.holders[0].rpartition(":")[2]) in ports:
             failed_ids.append(chunk.id)
             await asyncio.sleep(1)
             raise ConnectionError("the link is down")
-        return await read_frame(reader, chunk)
+        return await copy_part(reader, chunk, *region)
 
-    monkeypatch.setattr(BlockReader, "read_frame", read_unless_cut_off)
+    monkeypatch.setattr(BlockReader, "copy_part", read_unless_cut_off)
     with privmm.Client(cluster.connect().config, retry_timeout_s=1) as client:
         if reachable_count:
             stream_product(cluster, client)

@@ -38,7 +38,6 @@ _MAGIC = b"PMCK"
 _CHUNK_ID = re.compile(r"[A-Za-z0-9_-]{1,160}\.[0-9a-f]{24}")
 _BLOCK_BYTES = 1 << 19
 _MIN_POOLED_BYTES = 1 << 20
-_free_mappings = deque[mmap.mmap](maxlen=16)
 
 
 class CorruptChunkError(PrivmmError):
@@ -104,22 +103,29 @@ def allocate_heap_frame(size_bytes: int) -> Frame:
     return buffer[offset : offset + size_bytes]
 
 
-def allocate_frame(size_bytes: int) -> Frame:
-    """Return uninitialized bytes at an address that direct I/O accepts.
+class BufferPool:
+    """Reuses a large buffer once its last view is gone, because the kernel must zero every new page."""
 
-    A large buffer is reused once its last view is gone, because the kernel must zero every new page.
-    """
-    if size_bytes < _MIN_POOLED_BYTES:
-        return allocate_heap_frame(size_bytes)
-    try:
-        mapping = _free_mappings.pop()
-    except IndexError:
-        mapping = mmap.mmap(-1, MAX_FRAME_BYTES + FRAME_ALIGNMENT, mmap.MAP_PRIVATE)
-        with contextlib.suppress(OSError):  # The kernel may lack transparent huge pages.
-            mapping.madvise(mmap.MADV_HUGEPAGE)
-    buffer = np.frombuffer(mapping, np.uint8)
-    weakref.finalize(buffer, _free_mappings.append, mapping)
-    return buffer[:size_bytes]
+    def __init__(self, min_size_bytes: int, max_size_bytes: int, max_free_count: int) -> None:
+        self._min_size_bytes, self._max_size_bytes = min_size_bytes, max_size_bytes
+        self._free_mappings = deque[mmap.mmap](maxlen=max_free_count)
+
+    def allocate_bytes(self, size_bytes: int) -> Frame:
+        """Return uninitialized bytes at an address that direct I/O accepts."""
+        if not self._min_size_bytes <= size_bytes <= self._max_size_bytes:
+            return allocate_heap_frame(size_bytes)
+        try:
+            mapping = self._free_mappings.pop()
+        except IndexError:
+            mapping = mmap.mmap(-1, self._max_size_bytes, mmap.MAP_PRIVATE)
+            with contextlib.suppress(OSError):  # The kernel may lack transparent huge pages.
+                mapping.madvise(mmap.MADV_HUGEPAGE)
+        buffer = np.frombuffer(mapping, np.uint8)
+        weakref.finalize(buffer, self._free_mappings.append, mapping)
+        return buffer[:size_bytes]
+
+
+allocate_frame = BufferPool(_MIN_POOLED_BYTES, MAX_FRAME_BYTES + FRAME_ALIGNMENT, 16).allocate_bytes
 
 
 def check_value_range(minimum: int, maximum: int, value_bits: int) -> None:

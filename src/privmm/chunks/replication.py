@@ -8,7 +8,7 @@ from collections.abc import Collection
 
 import aiohttp
 import xxhash
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from privmm.chunks.concurrency import SMALL_FRAME_BYTES, FrameLimiter, map_concurrently, run_computation
 from privmm.chunks.format import (
@@ -21,7 +21,7 @@ from privmm.chunks.format import (
     get_frame_size,
 )
 from privmm.chunks.http import TlsConnector, send_request
-from privmm.chunks.parts import PartQuery
+from privmm.chunks.parts import create_part_query
 from privmm.chunks.routing import Attempt
 from privmm.chunks.store import FULL_DISK_ERRORS, STALL_DURATION_S, ChunkStore
 from privmm.chunks.transfer import ChunkTransfer
@@ -181,9 +181,8 @@ class ChunkReplicator(ChunkTransfer):
             local_read.cancel()
 
     async def _read_remote_copy(self, chunk: Chunk, part: Chunk) -> Frame:
-        query = None if part == chunk else asdict(PartQuery.from_part(chunk, part))
         async with self._peer_read_limiter.reserve(get_frame_size(part)):
-            return await self._download_frame(part, query)
+            return await self._download_frame(part, create_part_query(chunk, part))
 
     async def _read_local_copy(self, chunk: Chunk) -> Frame | None:
         with contextlib.suppress(OSError, PrivmmError):

@@ -22,7 +22,7 @@ from privmm.chunks.format import (
     verify_frame,
 )
 from privmm.chunks.http import ATTEMPT_HEADER, PROGRESS_HEADER, receive_frame, send_frame
-from privmm.chunks.parts import PartQuery, extract_part
+from privmm.chunks.parts import extract_part
 from privmm.chunks.replication import READ_BUFFER_BYTES, ChunkReplicator
 from privmm.chunks.routing import ChunkNotFoundError
 from privmm.chunks.statistics import accept_frame
@@ -183,13 +183,13 @@ class DataServer:
         chunk_id = request.match_info["chunk_id"]
         store = self._replicator.store
         async with self._download_limiter.reserve(await store.get_size(chunk_id), _get_source(request)):
-            # A client reads a result once. Coordinators read an input for each stripe and each sharing.
-            frame = await store.read(chunk_id, use_page_cache=request[IDENTITY_KEY].role == "coordinator")
+            # A client reads a whole chunk once. Coordinators read an input for each stripe and each sharing.
+            is_reread = bool(request.query) or request[IDENTITY_KEY].role == "coordinator"
+            frame = await store.read(chunk_id, use_page_cache=is_reread)
             if frame is None:
                 raise ChunkNotFoundError("no intact copy")
             if request.query:
-                query = msgspec.convert(dict(request.query), PartQuery, strict=False)
-                frame = await run_computation(frame.size, extract_part, frame, chunk_id, query)
+                frame = await run_computation(frame.size, extract_part, frame, chunk_id, request.query)
             return await respond_with_frame(request, frame)
 
     async def store_replica(self, request: web.Request) -> web.Response:

@@ -4,19 +4,21 @@ The sender copies a frame to the next slot of a ring, and its response names tha
 the ring through /proc, which the kernel permits only to the sender's own user and to root.
 
 No slot is locked, so a later frame may overwrite one. The sender counts each frame before it writes it, and
-the receiver reads that count after its copy. See journal/local-products.md.
+the receiver reads that count after its last access. See journal/local-products.md.
 """
 
 import functools
 import mmap
 import os
 import secrets
+from collections.abc import Callable
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
 from aiohttp import web
 
-from privmm.chunks.format import MAX_FRAME_BYTES, CorruptChunkError, Frame, allocate_frame, verify_frame
+from privmm.chunks.format import MAX_FRAME_BYTES, CorruptChunkError, Frame, verify_frame
 from privmm.protocol.connection import is_local_connection
 
 SHARED_FRAME_HEADER = "Privmm-Shared-Frame"
@@ -28,7 +30,7 @@ _SLOT_BYTES = -(-MAX_FRAME_BYTES // mmap.PAGESIZE) * mmap.PAGESIZE
 _COUNT_OFFSET, _COUNT_BYTES = SLOT_COUNT * _SLOT_BYTES, 8
 
 
-class _Location(msgspec.Struct, array_like=True):
+class _Location(msgspec.Struct, array_like=True, frozen=True):
     process_id: int
     descriptor: int
     ring_name: str
@@ -71,17 +73,37 @@ def share_frame(request: web.Request, frame: Frame) -> web.Response | None:
     return None
 
 
-def read_shared_frame(encoded_location: str, size_bytes: int, chunk_id: str) -> Frame:
-    """Raise OSError if this process cannot open the ring, and CorruptChunkError if the slot was reused."""
-    location = msgspec.json.decode(encoded_location, type=_Location)
+def _open_ring(location: _Location) -> BinaryIO:
     path = f"/proc/{location.process_id}/fd/{location.descriptor}"
     if not os.readlink(path).startswith(f"/memfd:{location.ring_name}"):
         raise FileNotFoundError(f"{path} is not the ring, whose process is in another PID namespace")
-    frame = allocate_frame(size_bytes)
-    with open(path, "rb", buffering=0) as file:
-        os.preadv(file.fileno(), [frame.data], location.offset)
-        frame_count = int.from_bytes(os.pread(file.fileno(), _COUNT_BYTES, _COUNT_OFFSET))
-    if frame_count >= location.frame_count + SLOT_COUNT:
-        raise CorruptChunkError(f"the slot of chunk {chunk_id} has been reused")
-    verify_frame(frame, chunk_id)
-    return frame
+    return open(path, "rb", buffering=0)
+
+
+def _map_slot(location: _Location) -> Frame:
+    with _open_ring(location) as file:
+        mapping = mmap.mmap(file.fileno(), _SLOT_BYTES, prot=mmap.PROT_READ, offset=location.offset)
+    return np.frombuffer(mapping, np.uint8)
+
+
+class SharedFrameReader:
+    """Keeps up to `max_mapped_bytes` of slots mapped, since mapping one costs as much as copying it."""
+
+    def __init__(self, max_mapped_bytes: int) -> None:
+        self._map_slot = functools.lru_cache(max_mapped_bytes // _SLOT_BYTES)(_map_slot)
+
+    def read_frame(
+        self, encoded_location: str, size_bytes: int, chunk_id: str, copy_frame: Callable[[Frame], object]
+    ) -> None:
+        """Pass the verified slot to `copy_frame`, whose copy is valid only if this method returns.
+
+        Raise OSError if this process cannot open the ring, and CorruptChunkError if the slot was reused.
+        """
+        location = msgspec.json.decode(encoded_location, type=_Location)
+        with _open_ring(location) as file:
+            frame = self._map_slot(msgspec.structs.replace(location, frame_count=0))[:size_bytes]
+            verify_frame(frame, chunk_id)
+            copy_frame(frame)
+            frame_count = int.from_bytes(os.pread(file.fileno(), _COUNT_BYTES, _COUNT_OFFSET))
+        if frame_count >= location.frame_count + SLOT_COUNT:
+            raise CorruptChunkError(f"the slot of chunk {chunk_id} has been reused")

@@ -24,6 +24,7 @@ from privmm.chunks.format import (
     verify_frame,
 )
 from privmm.chunks.http import receive_frame, send_request
+from privmm.chunks.parts import create_part_query
 from privmm.chunks.routing import Attempt, ChunkRouter, Peer
 from privmm.chunks.statistics import ChunkReceipt
 from privmm.errors import InvalidInputError
@@ -146,11 +147,7 @@ class ChunkTransfer:
             chunk, overlap_rows, overlap_columns = overlap
             target = result[_get_slice(overlap_rows, rows[0]), _get_slice(overlap_columns, columns[0])]
             async with self._read_limiter.reserve(get_frame_size(chunk)):
-                part, frame = await self.read_part(chunk, overlap_rows, overlap_columns)
-                region = _get_slice(overlap_rows, part.rows[0]), _get_slice(overlap_columns, part.columns[0])
-                await run_computation(
-                    target.nbytes, decode_frame, frame, get_shape(part), chunk.item_size, region, target
-                )
+                await self.copy_part(chunk, overlap_rows, overlap_columns, target)
             if copied_ids is not None:
                 copied_ids.add(chunk.id)
 
@@ -158,9 +155,16 @@ class ChunkTransfer:
         await map_concurrently(read_overlap, overlaps, self._frame_count)
         return result
 
+    async def copy_part(self, chunk: Chunk, rows: Interval, columns: Interval, out: IntegerMatrix) -> None:
+        part, frame = await self.read_part(chunk, rows, columns)
+        region = _get_slice(rows, part.rows[0]), _get_slice(columns, part.columns[0])
+        await run_computation(out.nbytes, decode_frame, frame, get_shape(part), chunk.item_size, region, out)
+
     async def read_part(self, chunk: Chunk, rows: Interval, columns: Interval) -> tuple[Chunk, Frame]:
         """Return a rectangle of `chunk` that contains `rows` and `columns`, and its frame."""
-        return chunk, await self.read_frame(chunk)
+        if (part := msgspec.structs.replace(chunk, rows=rows, columns=columns)) == chunk:
+            return chunk, await self.read_frame(chunk)
+        return part, await self._download_frame(part, create_part_query(chunk, part))
 
     async def read_frame(self, chunk: Chunk) -> Frame:
         return await self._download_frame(chunk)

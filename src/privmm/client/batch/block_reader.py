@@ -7,25 +7,37 @@ from typing import NamedTuple
 
 import aiohttp
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from yarl import URL
 
-from privmm.chunks.concurrency import FrameLimiter
-from privmm.chunks.format import CorruptChunkError, Frame, get_frame_size, verify_frame
+from privmm.chunks.concurrency import FrameLimiter, run_computation
+from privmm.chunks.format import (
+    BufferPool,
+    CorruptChunkError,
+    Frame,
+    Interval,
+    decode_frame,
+    get_frame_size,
+    verify_frame,
+)
 from privmm.chunks.http import check_response, receive_frame
 from privmm.chunks.manifests import Manifest, split_rows
-from privmm.chunks.shared_frames import SHARED_FRAME_HEADER, read_shared_frame
+from privmm.chunks.parts import create_part_query
+from privmm.chunks.shared_frames import SHARED_FRAME_HEADER, SharedFrameReader
 from privmm.chunks.streams import HeldBlock
 from privmm.chunks.transfer import ChunkTransfer
 from privmm.metadata.records import Chunk
 
 READ_TIMEOUT_S = 10.0
 """For a connection, and between two parts of a response."""
-_MAX_RANGE_BYTES = 24 << 20  # Below this, the allocator reuses a freed array's pages.
+_MAX_RANGE_BYTES = 24 << 20
 _MIN_READ_AHEAD_BYTES = 4 * _MAX_RANGE_BYTES
 _GROWTH_FACTOR = 4
 _FRAME_COUNT, _HOST_FRAME_COUNT = 32, 4
 _MAX_READ_COUNT = 1024
+_SHARED_READ_COUNT = 2
+"""Of one product. Shared memory has no latency to hide, and earlier reads would leave the CPU's cache."""
 
 Rows = NDArray[np.int64]
 
@@ -63,7 +75,7 @@ class BlockReader(ChunkTransfer):
     """A block is on one coordinator, and the link to one may be much slower than the cluster.
 
     So the read-ahead grows while the consumer waits for the network, until it spans blocks on many
-    coordinators. It shrinks while the consumer is the limit.
+    coordinators. It shrinks while the consumer is the limit. Blocks in shared memory leave it to the others.
     """
 
     def __init__(self, session: aiohttp.ClientSession, max_read_ahead_bytes: int) -> None:
@@ -74,8 +86,11 @@ class BlockReader(ChunkTransfer):
         self._timeout = aiohttp.ClientTimeout(total=None, connect=READ_TIMEOUT_S, sock_read=READ_TIMEOUT_S)
         self._probes: dict[str, tuple[float, asyncio.Task[None]]] = {}
         """By a shard's address: since when it has not answered, and the task that waits until it does."""
-        self._unshared_addresses: set[str] = set()
-        """Of the local shards whose shared memory this process cannot open."""
+        self._is_shared: dict[str, bool] = {}
+        """By the address of a shard that has offered shared memory: whether this process can open it."""
+        self._rings = SharedFrameReader(max_read_ahead_bytes // 2)
+        max_free_count = max_read_ahead_bytes // _MAX_RANGE_BYTES
+        self._buffers = BufferPool(_MAX_RANGE_BYTES // 4, _MAX_RANGE_BYTES, max_free_count)
 
     def is_unreachable(self, chunk: Chunk) -> bool:
         """Return whether the chunk's shard has not answered for a whole timeout, and still does not."""
@@ -90,43 +105,60 @@ class BlockReader(ChunkTransfer):
     def has_room(self) -> bool:
         return self._size_bytes < self._limit_bytes and self._read_count < _MAX_READ_COUNT
 
+    def may_read_ahead(self, item: RowRange, index: int, follows_gap: bool) -> bool:
+        """`index` ranges precede `item`. Those behind a missing block leave half of the limit to it."""
+        if index >= _SHARED_READ_COUNT and self._is_in_shared_memory(item):
+            return False
+        return not follows_gap or 2 * self._size_bytes < self._limit_bytes
+
     def start_read(self, item: RowRange) -> asyncio.Task[Rows]:
         self._size_bytes += item.size_bytes
         self._read_count += 1
-        out = np.empty(item.shape, np.int64)
-        return asyncio.create_task(self.read_region(item.manifest.chunks, item.rows, (0, item.shape[1]), out))
+        out = self._buffers.allocate_bytes(item.size_bytes).view(np.int64).reshape(item.shape)
+        task = asyncio.create_task(self.read_region(item.manifest.chunks, item.rows, (0, item.shape[1]), out))
+        task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        return task
 
     def end_read(self, item: RowRange, task: asyncio.Task[Rows], has_waited: bool) -> None:
         """Cancel a read, or record that its rows are consumed. `has_waited` is whether they came late."""
-        if not task.cancel() and not task.cancelled():
-            task.exception()
-        # A stream that has caught up with the cluster waits too, but has no use for a higher limit.
-        is_limited = has_waited and 2 * self._size_bytes > self._limit_bytes
-        limit_bytes = self._limit_bytes + item.size_bytes * (_GROWTH_FACTOR if is_limited else -1)
-        self._limit_bytes = max(_MIN_READ_AHEAD_BYTES, min(limit_bytes, self._max_limit_bytes))
+        task.cancel()
+        if not self._is_in_shared_memory(item):
+            # A stream that has caught up with the cluster waits too, but has no use for a higher limit.
+            is_limited = has_waited and 2 * self._size_bytes > self._limit_bytes
+            limit_bytes = self._limit_bytes + item.size_bytes * (_GROWTH_FACTOR if is_limited else -1)
+            self._limit_bytes = max(_MIN_READ_AHEAD_BYTES, min(limit_bytes, self._max_limit_bytes))
         self._size_bytes -= item.size_bytes
         self._read_count -= 1
 
-    async def read_frame(self, chunk: Chunk) -> Frame:
+    async def copy_part(self, chunk: Chunk, rows: Interval, columns: Interval, out: Rows) -> None:
         """A held chunk's one holder is the address of its shard's data port."""
-        address = chunk.holders[0]
-        url = URL(f"https://{address}/held/{chunk.id}")
-        async with self._host_limiter.reserve(get_frame_size(chunk), url.host):
-            headers = {} if address in self._unshared_addresses else {SHARED_FRAME_HEADER: "1"}
+
+        def copy_out(frame: Frame) -> None:
+            decode_frame(frame, (len(out), out.shape[1]), chunk.item_size, out=out)
+
+        address, part = chunk.holders[0], replace(chunk, rows=rows, columns=columns)
+        url = URL(f"https://{address}/held/{chunk.id}").with_query(create_part_query(chunk, part))
+        size_bytes = get_frame_size(part)
+        async with self._host_limiter.reserve(size_bytes, url.host):
+            headers = {SHARED_FRAME_HEADER: "1"} if self._is_shared.get(address, True) else {}
             response = await self._request_frame(chunk, url, headers)
             if location := response.headers.get(SHARED_FRAME_HEADER):
                 response.release()
+                self._is_shared.setdefault(address, True)
                 try:
-                    return read_shared_frame(location, get_frame_size(chunk), chunk.id)
+                    await asyncio.to_thread(self._rings.read_frame, location, size_bytes, chunk.id, copy_out)
+                    return
                 except (OSError, CorruptChunkError) as error:
-                    if isinstance(error, OSError):
-                        self._unshared_addresses.add(address)
+                    self._is_shared[address] &= not isinstance(error, OSError)
                 response = await self._request_frame(chunk, url, {})
             async with response:
                 await check_response(response)
-                frame = await receive_frame(response.content, get_frame_size(chunk), lambda: None)
+                frame = await receive_frame(response.content, size_bytes, lambda: None)
         verify_frame(frame, chunk.id)
-        return frame
+        await run_computation(out.nbytes, copy_out, frame)
+
+    def _is_in_shared_memory(self, item: RowRange) -> bool:
+        return all(self._is_shared.get(block.chunks[0].holders[0]) for block in item.band)
 
     async def _request_frame(self, chunk: Chunk, url: URL, headers: dict[str, str]) -> aiohttp.ClientResponse:
         address = chunk.holders[0]

@@ -15,9 +15,10 @@ from privmm.chunks.manifests import Matrix
 from privmm.client.batch.context import BatchContext
 from privmm.client.batch.inputs import Input, compute_key
 from privmm.client.batch.packs import open_input
-from privmm.client.batch.plan import Product
+from privmm.client.batch.plan import GROUP_BYTES, Product
 from privmm.client.formats.names import format_names
 from privmm.client.labels import describe_lost_ids
+from privmm.client.local_hosts import is_local_host
 from privmm.client.upload import UploadSource, upload_source
 from privmm.errors import InvalidInputError
 from privmm.protocol.batch_api import replace_unprintable
@@ -25,6 +26,8 @@ from privmm.protocol.batch_api import replace_unprintable
 MAX_LABEL_LENGTH = 100
 LIFETIME_S = 7 * 24 * 3600.0
 """The cluster deletes the matrices and products of a batch that nobody resumes."""
+_MAX_LOCAL_DISK_FRACTION = 2 / 3
+"""Of its free space: the largest features whose first copy stays on their part's machine."""
 
 
 def create_name(prefix: str, label: str, key: str) -> str:
@@ -169,12 +172,19 @@ class BatchMatrices:
                 overwrite=overwrite,
                 public=item.options["public"],
                 ttl_s=LIFETIME_S,
-                # The parts' weights fill their local disks evenly. A whole cohort would not.
-                prefers_local=self._plan.part_count > 1 and item.side == "weights",
+                prefers_local=self._plan.part_count > 1 and self._fits_local_disk(item),
                 check_source=item.verify_key,
             )
         self.uploaded_sizes.append(get_stored_size(matrix))
         return matrix
+
+    def _fits_local_disk(self, item: Input) -> bool:
+        """The parts' weights fill their disks evenly. Only large features are worth a status request."""
+        if item.side == "weights" or (size_bytes := item.size_bytes or 0) < GROUP_BYTES:
+            return item.side == "weights"
+        nodes, run = self._client.get_cluster_status().coordinators, self._client._connection.run
+        sizes_bytes = [node.disk_free_bytes for node in nodes if run(is_local_host(node.endpoint.host))]
+        return size_bytes <= _MAX_LOCAL_DISK_FRACTION * min(sizes_bytes, default=0)
 
     def _forget_matrices(self, item: Input) -> list[Matrix]:
         slots = [Slot(item, variant) for variant in list(self._features_by_variant)]

@@ -5,7 +5,6 @@ All methods run on the client's event loop.
 
 import asyncio
 import secrets
-from collections import deque
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import suppress
 
@@ -28,6 +27,9 @@ _MAX_UNSCALED_ENTRY_COUNT = 1 << 20
 """Larger blocks arrive less often, so both times grow with their size, up to a wait of MAX_POLL_WAIT_S."""
 _MIN_READ_ATTEMPT_COUNT = 5
 """A block that cannot be read is computed again elsewhere, which can outlast the retry timeout."""
+
+_Reads = dict[int, tuple[RowRange, asyncio.Task[Rows]]]
+"""By first row."""
 
 
 class BlockStream:
@@ -99,12 +101,11 @@ class BlockStream:
         """Yield consecutive rows of a product, to its end or until the job ends in another way."""
         row, deadline, failure_count = 0, None, 0
         self._reading_run_ids.add(run_id)
-        while row < shape[0]:
-            await self._wait_for_band(run_id, row, shape[1])
-            if run_id in self.outcomes:
-                return
+        while row < shape[0] and run_id not in self.outcomes:
+            if self._error:
+                raise self._error
             try:
-                async for rows in self._read_rows(run_id, row, shape[1]):
+                async for rows in self._read_rows(run_id, row, shape):
                     row, deadline, failure_count = row + len(rows), None, 0
                     self._delivered_rows[run_id] = row
                     self._reading_run_ids.discard(run_id)
@@ -120,26 +121,10 @@ class BlockStream:
                 transport = self._connection.transport
                 deadline = deadline or transport.clock.get_time() + transport.retry_timeout_s
                 failure_count += 1
-                is_exhausted = (
-                    failure_count >= _MIN_READ_ATTEMPT_COUNT and transport.clock.get_time() > deadline
-                )
-                if self._error or is_exhausted:
-                    raise self._error or ClusterUnavailableError(
-                        f"cannot read a block from a shard: {error!r}"
-                    ) from error
+                if failure_count >= _MIN_READ_ATTEMPT_COUNT and transport.clock.get_time() > deadline:
+                    raise ClusterUnavailableError(f"cannot read a block from a shard: {error!r}") from error
                 self._has_news.set()
                 await asyncio.sleep(RETRY_DELAY_S / 5)
-
-    async def _wait_for_band(self, run_id: str, row: int, column_count: int) -> None:
-        """Also return once the job has ended."""
-        self._starved_run_ids.add(run_id)
-        self._announce_change()
-        try:
-            await self._wait_until(
-                lambda: run_id in self.outcomes or self._find_band(run_id, row, column_count)
-            )
-        finally:
-            self._starved_run_ids.discard(run_id)
 
     def _find_band(self, run_id: str, row: int, column_count: int) -> list[HeldBlock]:
         """Return blocks that hold each entry of `row` once, or nothing."""
@@ -152,43 +137,70 @@ class BlockStream:
         is_whole = is_exact_cover([(rows, columns) for columns in band], rows, (0, column_count))
         return list(band.values()) if is_whole else []
 
-    async def _read_rows(self, run_id: str, row: int, column_count: int) -> AsyncIterator[Rows]:
-        """Yield rows until the next block is missing. Reads run ahead, into the later blocks too."""
-        reader, ranges, reads = self._reader, deque[RowRange](), deque[tuple[RowRange, asyncio.Task[Rows]]]()
-        checked_blocks, has_waited = self._blocks, False
+    def _update_ranges(self, ranges: list[RowRange], run_id: str, row: int, column_count: int) -> None:
+        """Make `ranges` those of the complete bands from `row` on, in row order."""
+        blocks = self._blocks.get(run_id, ())
+        ids = {block.id for block in blocks}
+        ranges[:] = [item for item in ranges if all(block.id in ids for block in item.band)]
+        for start, stop in {block.rows for block in blocks} - {item.band[0].rows for item in ranges}:
+            if stop > row:
+                ranges += list_ranges(self._find_band(run_id, start, column_count), max(row, start))
+        ranges.sort(key=lambda item: item.rows)
+
+    async def _read_rows(self, run_id: str, row: int, shape: tuple[int, int]) -> AsyncIterator[Rows]:
+        """Yield rows until the product, the job or the stream ends. Reads also run past a missing block."""
+        ranges, reads, checked_blocks, has_waited = list[RowRange](), _Reads(), None, False
         try:
-            while True:
-                while not reads or reader.has_room:
-                    ranges = ranges or deque(list_ranges(self._find_band(run_id, row, column_count), row))
-                    if not ranges:
-                        break
-                    reads.append((item := ranges.popleft(), reader.start_read(item)))
-                    reads[-1][1].add_done_callback(lambda _: self._announce_change())
-                    row = item.rows[1]
-                if not reads:
-                    return
-                item, task = reads[0]
-                if task.done():
-                    if task.exception() and self._find_band(run_id, item.rows[0], column_count) == item.band:
+            while row < shape[0]:
+                if checked_blocks is not self._blocks:
+                    checked_blocks = self._blocks
+                    self._update_ranges(ranges, run_id, row, shape[1])
+                    self._cancel_moved_reads(ranges, reads, row)
+                self._start_reads(ranges, reads, row)
+                if row in reads:
+                    self._starved_run_ids.discard(run_id)
+                if row in reads and reads[row][1].done():
+                    item, task = reads[row]
+                    if task.exception():
                         self._lost_ids |= {block.id for block in item.band}
                     rows = task.result()
-                    reader.end_read(*reads.popleft(), has_waited)
-                    has_waited = False
+                    self._reader.end_read(*reads.pop(row), has_waited)
+                    row, has_waited = ranges.pop(0).rows[1], False
                     yield rows
-                    if item.rows[1] == item.band[0].rows[1]:
+                    if row == item.band[0].rows[1]:
                         self._has_news.set()
-                elif self._error or checked_blocks is not self._blocks:
-                    # A frozen shard never fails a read, but the scheduler soon moves its blocks.
-                    checked_blocks = self._blocks
-                    ids = {block.id for block in checked_blocks.get(run_id, ())}
-                    if self._error or any(block.id not in ids for item, _ in reads for block in item.band):
-                        raise ClusterUnavailableError("a block has moved")
+                elif self._error or (row not in reads and run_id in self.outcomes):
+                    return
                 else:
-                    has_waited = True
+                    if not (has_waited := row in reads) and run_id not in self._starved_run_ids:
+                        self._starved_run_ids.add(run_id)
+                        self._announce_change()
                     await self._changed.wait()
         finally:
-            for read in reads:
-                reader.end_read(*read, False)
+            self._starved_run_ids.discard(run_id)
+            for read in reads.values():
+                self._reader.end_read(*read, False)
+
+    def _cancel_moved_reads(self, ranges: list[RowRange], reads: _Reads, row: int) -> None:
+        """A frozen shard never fails a read, but the scheduler soon moves its blocks."""
+        bands = {item.rows[0]: item.band for item in ranges}
+        for start, (item, task) in list(reads.items()):
+            if bands.get(start) is not item.band:
+                if start == row and not task.done():
+                    raise ClusterUnavailableError("a block has moved")
+                self._reader.end_read(*reads.pop(start), False)
+
+    def _start_reads(self, ranges: list[RowRange], reads: _Reads, row: int) -> None:
+        """The read of `row` starts whatever the limit, which other products may have filled."""
+        next_row = row
+        for index, item in enumerate(ranges):
+            start = item.rows[0]
+            if start != row and not self._reader.has_room:
+                return
+            if start not in reads and self._reader.may_read_ahead(item, index, start != next_row):
+                reads[start] = item, self._reader.start_read(item)
+                reads[start][1].add_done_callback(lambda _: self._announce_change())
+            next_row = item.rows[1] if start == next_row else next_row
 
     async def _wait_until(self, predicate: Callable[[], object]) -> None:
         while not predicate():

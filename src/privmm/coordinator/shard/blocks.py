@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from privmm.chunks.concurrency import map_concurrently, run_computation
 from privmm.chunks.format import Frame
+from privmm.chunks.parts import extract_part
 from privmm.chunks.replication import FRAME_COUNT, ChunkReplicator
 from privmm.chunks.routing import ChunkNotFoundError
 from privmm.chunks.server import respond_with_frame
@@ -95,8 +96,9 @@ class BlockRunner:
             self.close_block(block_id)
 
     async def send_held_chunk(self, request: web.Request) -> web.StreamResponse:
-        if (frame := self._held_frames.get(request.match_info["chunk_id"])) is None:
+        if (frame := self._held_frames.get(chunk_id := request.match_info["chunk_id"])) is None:
             raise ChunkNotFoundError("the shard no longer holds this block")
+        frame = extract_part(frame, chunk_id, request.query) if request.query else frame
         response = share_frame(request, frame)
         return await respond_with_frame(request, frame) if response is None else response
 
