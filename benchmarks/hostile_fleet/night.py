@@ -1,6 +1,7 @@
 """The night in simulated time, on the machines of docs/performance.md, from first upload to last download."""
 
 import contextlib
+import functools
 import itertools
 import logging
 import math
@@ -20,6 +21,8 @@ from benchmarks.hostile_fleet.scenarios import (
     force_splits,
     list_fleet,
 )
+from privmm.coordinator.shard import distributor_state
+from privmm.coordinator.shard.send_window import SendWindow
 from privmm.planning import planner
 from privmm.planning.cost_model import LinkRates
 from privmm.scheduling.events import SetsDeleted
@@ -111,7 +114,7 @@ class Night(NamedTuple):
         """Return a night of about the same duration with `factor` times fewer workers, rows and events.
 
         A worker keeps its share sizes and its tasks. The coordinators are `factor` times slower and smaller.
-        A send window keeps its size, so acknowledgements take `factor` times as long.
+        A send window keeps its size, so its clock and the acknowledgements are `factor` times slower.
         """
         return self._replace(
             scale_factor=factor,
@@ -178,7 +181,7 @@ SHARED_CORES = Night(
     slows_traffic=False,
     failover_at_s=1080.0,
     replacement_at_s=1350.0,
-    acknowledgement_delay_s=0.009,
+    acknowledgement_delay_s=0.012,
     probed_fraction=0.5,
     reported_link_bytes_per_second=4e9,
     route_bytes_per_second=40e6,
@@ -236,6 +239,23 @@ def scale_model_traffic(night):
     return stack
 
 
+class ScaledSendWindow(SendWindow):
+    """Sees the times and rates of the full size, in a night that is scaled down by `factor`."""
+
+    def __init__(self, factor, *arguments):
+        super().__init__(*arguments)
+        self._factor = factor
+
+    def set_rates(self, shard_bytes_per_second, *arguments):
+        super().set_rates(self._factor * shard_bytes_per_second, *arguments)
+
+    def poll(self, now):
+        return self._factor * super().poll(now / self._factor)
+
+    def add_tile(self, session, size_bytes, now):
+        super().add_tile(session, size_bytes, now / self._factor)
+
+
 class NightRun:
     def __init__(self, night):
         self._night, self._random = night, random.Random(night.seed)
@@ -244,7 +264,7 @@ class NightRun:
             night.build_profile(slowdown if night.fleet == "fixed" else 1, behavior)
             for slowdown, behavior in fleet
         ]
-        with self._choose_dealing():
+        with self._choose_dealing(), self._scale_windows():
             cluster = self.cluster = SimulatedCluster(night.settings, profiles, night.seed)
         for link, speed in zip(cluster.links, night.core_speeds, strict=True):
             link.core_speed, link.route_bytes_per_second = speed, night.route_bytes_per_second
@@ -283,7 +303,12 @@ class NightRun:
             cluster.clock.call_at(started_at + night.replacement_at_s, self._replace_honest_workers)
         self.meter.start_sampling()
         self._start_groups()
-        with force_splits(night.splits), enlarge_tiles(night.tile_factor), scale_model_traffic(night):
+        with (
+            force_splits(night.splits),
+            enlarge_tiles(night.tile_factor),
+            scale_model_traffic(night),
+            self._scale_windows(),
+        ):
             count = night.simulated_job_count or night.cohort_count * night.model_count
             if not cluster.clock.run_until(lambda: len(cluster.finish_times) >= count, 1e5):
                 raise TimeoutError(f"{night} did not end")
@@ -299,6 +324,10 @@ class NightRun:
         night = self._night
         dealer_count = night.worker_count * (1.0 if night.fleet == "healthy" else 0.9)
         return use_coarse_dealing(dealer_count) if night.is_dealing_coarse else contextlib.nullcontext()
+
+    def _scale_windows(self):
+        create_window = functools.partial(ScaledSendWindow, self._night.scale_factor)
+        return mock.patch.object(distributor_state, "SendWindow", create_window)
 
     def _replace_workers(self):
         cluster, night = self.cluster, self._night
