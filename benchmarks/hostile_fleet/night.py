@@ -25,6 +25,7 @@ from privmm.coordinator.shard import distributor_state
 from privmm.coordinator.shard.send_window import SendWindow
 from privmm.planning import planner
 from privmm.planning.cost_model import LinkRates
+from privmm.planning.paths import FIXED_PATHS
 from privmm.scheduling.events import SetsDeleted
 from privmm.testing.simulator.cluster import Settings, SimulatedBatch, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.distributor import SimulatedDistributor
@@ -107,6 +108,8 @@ class Night(NamedTuple):
     poll_period_s: float = 0.0
     """Of each client."""
     core_macs_per_second: float = WORKER.macs_per_second
+    is_dealing_forced: bool = True
+    """Of the `peers` path. False gives it the timeouts and the groups of a plan that `auto` has chosen."""
     scale_factor: int = 1
     """Set by `scale_down`."""
 
@@ -166,6 +169,7 @@ MEASURED_S = 706
 SHARED_CORES = Night(
     splits=(36, 1, 2),
     data_path="peers",
+    is_dealing_forced=False,
     window=4,
     client_count=6,
     has_local_clients=True,
@@ -303,11 +307,13 @@ class NightRun:
             cluster.clock.call_at(started_at + night.replacement_at_s, self._replace_honest_workers)
         self.meter.start_sampling()
         self._start_groups()
+        paths = FIXED_PATHS["peers"]._replace(is_forced=night.is_dealing_forced)
         with (
             force_splits(night.splits),
             enlarge_tiles(night.tile_factor),
             scale_model_traffic(night),
             self._scale_windows(),
+            mock.patch.dict(FIXED_PATHS, peers=paths),
         ):
             count = night.simulated_job_count or night.cohort_count * night.model_count
             if not cluster.clock.run_until(lambda: len(cluster.finish_times) >= count, 1e5):
