@@ -85,6 +85,17 @@ def test_a_share_is_written_back_before_its_memory_is_needed():
     assert sorted(store.cache.list_shares()) == list("abcde")
 
 
+@pytest.mark.parametrize(("new_ids", "expected_losses"), [("y", []), ("yz", ["a"])])
+def test_an_eighth_of_the_memory_holds_what_the_disk_cannot(new_ids, expected_losses):
+    file_ids = "abcdefghijklmnopqrst"
+    store = Store(80, 200, dict.fromkeys(file_ids, 10))
+    store.receive_shares(new_ids)
+    for sharing_id in file_ids[1:] * 2:
+        assert store.cache.load_share(create_spec(sharing_id))
+        store.finish_writes()
+    assert store.losses == expected_losses
+
+
 def test_a_share_that_is_being_written_keeps_its_buffer():
     store = Store(20, 10)
     store.receive_shares("abc")

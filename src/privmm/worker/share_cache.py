@@ -15,6 +15,8 @@ from privmm.protocol.messages import MAX_SHARE_COUNT, ShareHeld, ShareLost
 from privmm.protocol.specs import ShareSpec
 
 _MAX_FORGOTTEN_SET_COUNT = 256
+_OVERFLOW_MEMORY_FRACTION = FETCH_MEMORY_FRACTION / 2
+"""Of the memory: the shares that stay there unwritten, before a full disk evicts a file for one of them."""
 
 
 @dataclass(eq=False)
@@ -218,12 +220,19 @@ class ShareCache:
             if needed_bytes > 0 and share.is_complete and size_bytes <= self.disk_bytes:
                 needed_bytes -= size_bytes
                 if share.id not in self.files and not share.is_busy:
+                    if self._file_bytes + size_bytes > self.disk_bytes and self._has_overflow_room():
+                        return
                     self._is_writing = True
                     self._lock_buffer(share)
                     self._make_disk_room(size_bytes)
                     self._file_bytes += size_bytes
                     self._storage.write_share(share)
                     return
+
+    def _has_overflow_room(self) -> bool:
+        unwritten = (share for key, share in self.resident.items() if key not in self.files)
+        size_bytes = sum(share.spec.resident_bytes for share in unwritten if share.is_complete)
+        return size_bytes <= _OVERFLOW_MEMORY_FRACTION * self.memory_bytes
 
     def _has_room(self, size_bytes: int) -> bool:
         return self._resident_bytes + size_bytes <= self.memory_bytes and len(self.resident) < MAX_SHARE_COUNT
