@@ -135,6 +135,30 @@ def test_a_newcomer_gets_dealt_shares_only_while_their_holders_are_busy(shard_me
     assert bool(harness.list_ordered_shares("newcomer")) == gets_shares
 
 
+@pytest.mark.parametrize(
+    ("job_count", "newcomer_count", "has_late_tasks", "gets_shares"),
+    [(1, 3, False, False), (1, 3, True, False), (1, 4, False, True), (8, 3, False, True)],
+    ids=["costly", "late tasks", "over a tenth", "reused"],
+)
+def test_few_newcomers_get_dealt_shares_only_if_their_tasks_repay_the_shards_time(
+    job_count, newcomer_count, has_late_tasks, gets_shares
+):
+    """A newcomer saves a job 0.26 s, and its 12.6 MB take the shard 1.26 s."""
+    harness = Harness(held=list_sharing_ids("j", 20), has_peer_port=True)
+    for index in range(job_count):
+        options = {"reused": "ab", "paths": FORCED, "shard_bytes_per_second": 1e7}
+        harness.add_job(f"job{index}", 20, a="ja", b="jb", **options)
+    for index in range(newcomer_count):
+        harness.add_worker(f"newcomer{index}")
+    harness.advance()
+    if has_late_tasks:
+        for index in range(20):
+            harness.deliver_pieces(harness.list_assignees(index)[:-2], index)
+        harness.advance(3.5)
+        assert harness.scheduler.fleet.late
+    assert bool(harness.list_ordered_shares("newcomer0")) == gets_shares
+
+
 def test_a_spare_author_replaces_a_withdrawn_one():
     harness = Harness(RECOVERY_THRESHOLD + 1, has_peer_port=True)
     harness.add_job("j", paths=COLLECTED)

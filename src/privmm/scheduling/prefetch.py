@@ -1,14 +1,17 @@
 """The order in which reused shares are sent, ahead of the tasks that need them."""
 
 import itertools
+import statistics
+from collections import Counter
 from collections.abc import Iterator
 
+from privmm.protocol.specs import count_task_macs
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
 from privmm.scheduling.peer_roles import PeerRoles
 from privmm.scheduling.policies import Policies, Policy
 from privmm.scheduling.queues import TaskQueues
-from privmm.scheduling.shares import ShareTracker
+from privmm.scheduling.shares import PACKED_FRACTION, ShareTracker
 from privmm.scheduling.state import Cell, Demand, Job, Share
 from privmm.scheduling.window import Window
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
@@ -28,6 +31,8 @@ class Prefetcher:
         self._fleet, self._shares, self._window, self._policies = fleet, shares, window, policies
         self._waves: dict[Share, Job] = {}
         """The shares of the lookahead that go out in waves, in order of first use."""
+        self._costly_jobs: set[Job] = set()
+        """The dealt ones whose shares cost the shards more time than a further holder saves the fleet."""
         self._refresh_countdown = -1
         """The lookahead is built again once this is negative."""
         self._counted = NO_WORKERS
@@ -83,6 +88,7 @@ class Prefetcher:
     def _build_lookahead(self) -> None:
         demands, previous_waves = self._list_next_demands(), self._waves
         self._waves, self._refresh_countdown = {}, len(demands)
+        self._costly_jobs = self._find_costly_jobs()
         for policy in self._policies.values():
             policy.set_lookahead([demand for demand in demands if self._get_policy(demand.job) is policy])
         for job, reused in itertools.chain(demands, self._iterate_paced_demands()):
@@ -90,6 +96,22 @@ class Prefetcher:
                 self._waves.setdefault(share, job)
         for share in self._waves.keys() - previous_waves.keys():
             share.holders.dropped = NO_WORKERS  # They evicted it while no cell was near.
+
+    def _find_costly_jobs(self) -> set[Job]:
+        """A job bears an equal part of each input's bytes with the other running jobs that use it."""
+        fleet, jobs = self._fleet, [job for job in self._window.jobs.values() if job.spec.paths.is_dealt]
+        use_counts = Counter(key for job in jobs for key in _get_set_sizes(job))
+        trusted_rate = len(fleet.live_shards) * fleet.shard_bytes_per_second
+        worker_rate = fleet.pace.macs_per_second * statistics.fmean(fleet.pace.thread_counts)
+
+        def is_costly(job: Job) -> bool:
+            (a, b), layout = self._window.get_block_shares(job, 0, 0), job.spec.layout
+            task_count = layout.block_count * layout.a.part_count * job.recovery_threshold
+            saved_s = task_count * count_task_macs(a.spec, b.spec) / worker_rate / len(fleet.usable) ** 2
+            size_bytes = sum(size / use_counts[key] for key, size in _get_set_sizes(job).items())
+            return PACKED_FRACTION * size_bytes / trusted_rate > saved_s
+
+        return set(filter(is_costly, jobs))
 
     def _list_next_demands(self) -> list[Demand]:
         window = self._window
@@ -156,7 +178,7 @@ class Prefetcher:
         workers = fleet.usable - shares.paused - self._satisfied
         for share, job in self._waves.items():
             lacking = workers - share.holders.held_or_pending
-            if lacking and not self._has_idle_holders(share, job):
+            if lacking and not self._is_wave_useless(share, job):
                 lacking &= self._get_wave_recipients(share)
                 # No wave waits for the link of a worker that is late or overdue.
                 counted = lacking - ((fleet.overdue | fleet.late) - shares.free_links)
@@ -168,14 +190,23 @@ class Prefetcher:
                     break
         return workers
 
-    def _has_idle_holders(self, share: Share, job: Job) -> bool:
-        """Whether a further wave of a dealt share would cost the shards time, and gain the workers none."""
+    def _is_wave_useless(self, share: Share, job: Job) -> bool:
+        """Whether a further wave of a dealt share would cost the shards more time than it gains."""
         fleet, margin = self._fleet, self._fleet.max_malicious_count
         holders = (share.holders.held & fleet.usable) - fleet.overdue
-        return (
+        return self._has_enough_holders(job, share.holders.held_or_pending) or (
             job.spec.paths.is_dealt
             and len(holders & self._queues.idle) > 2 * margin
             and fleet.count_points(holders) >= job.recovery_threshold + margin
+        )
+
+    def _has_enough_holders(self, job: Job, holders: WorkerSet) -> bool:
+        """Up to a tenth of the fleet does without a costly share. A longer batch may repay it to more."""
+        fleet, margin = self._fleet, self._fleet.max_malicious_count
+        return (
+            job in self._costly_jobs
+            and len(fleet.usable - holders) <= margin
+            and fleet.count_points(holders & fleet.usable - fleet.overdue) >= job.recovery_threshold + margin
         )
 
     def _get_wave_recipients(self, share: Share) -> WorkerSet:
@@ -189,7 +220,8 @@ class Prefetcher:
     def _add_holders(self, cell: Cell, now: float) -> None:
         """Give an open cell enough holders for the tasks that it lacks, counting those that await a wave."""
         fleet = self._fleet
-        if not any(fleet.usable - share.holders.held_or_pending for share in cell.reused):
+        holders = cell.reused[0].holders.held_or_pending & cell.reused[-1].holders.held_or_pending
+        if not fleet.usable - holders or self._has_enough_holders(cell.job, holders):
             return
         holders = eligible = cell.find_eligible_workers(fleet) - fleet.overdue - cell.assigned
         for share in cell.reused:
@@ -215,3 +247,9 @@ class Prefetcher:
             and bool(cell.assignments or not cell.assigned)
             and any(now < other.progressed_at + tuning.STALL_TIMEOUT_S for other in peers)
         )
+
+
+def _get_set_sizes(job: Job) -> dict[str, int]:
+    """Return the resident bytes of one worker's shares of each input, by set ID."""
+    run, layout = job.spec.run, job.spec.layout
+    return {run.a_set_id: layout.a.resident_bytes, run.b_set_id: layout.b.resident_bytes}

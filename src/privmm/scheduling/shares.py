@@ -19,7 +19,7 @@ from privmm.scheduling.segments import SegmentDispatcher
 from privmm.scheduling.state import Job, Share, SharePlacement, SharingSet
 from privmm.scheduling.worker_set import NO_WORKERS, FleetWorker, WorkerSet
 
-_PACKED_FRACTION = 12 / 16
+PACKED_FRACTION = 12 / 16
 """The size of a residue on the wire, over its size in memory."""
 
 
@@ -245,7 +245,7 @@ class ShareTracker:
         self.transit_bytes += sign * share.spec.packed_bytes
         downlink.size_bytes += sign * share.spec.packed_bytes
         downlink.segment_count += sign * len(share.segments)
-        memory_bytes = FETCH_MEMORY_FRACTION * _PACKED_FRACTION * worker.status.memory_bytes
+        memory_bytes = FETCH_MEMORY_FRACTION * PACKED_FRACTION * worker.status.memory_bytes
         # A shard divides its rate among all workers, so a fast link needs several segments at once.
         rate_load = downlink.segment_count * self._fleet.shard_bytes_per_second / (rate * len(self.downlinks))
         latency_load = downlink.size_bytes / (rate * tuning.ORDER_LATENCY_S)
