@@ -180,17 +180,17 @@ SHARED_CORES = Night(
     memory_bytes=2794 << 20,
     disk_bytes=get_unpacked_size(12_200 * 10**6),
     core_count=3.3,
-    shard_slowdown=1.05,
+    shard_slowdown=0.9,
     core_speeds=(1.0, 1.0, 0.9, 1.0, 1.05, 1.05),
     slows_traffic=False,
     failover_at_s=1080.0,
     replacement_at_s=1350.0,
     acknowledgement_delay_s=0.012,
-    probed_fraction=0.5,
-    reported_link_bytes_per_second=4e9,
+    probed_fraction=0.73,
+    reported_link_bytes_per_second=3e9,
     route_bytes_per_second=40e6,
     poll_period_s=0.2,
-    core_macs_per_second=170e9,
+    core_macs_per_second=150e9,
 )
 """Six Zen 5 machines of four cores, which also run the clients and the network's tunnel, with the night's
 faults. Stolen time and the control plane take 0.7 cores of each. See journal/simulated-night.md."""

@@ -2,6 +2,9 @@
 
 import collections
 
+import pytest
+
+from privmm.planning.paths import Paths
 from privmm.protocol.commands import CancelSegment, Forget, OpenCell, PlaceSegments, SendSegment, Task
 from privmm.protocol.messages import ShareHeld, ShareLost
 from privmm.protocol.specs import SegmentSpec
@@ -144,6 +147,13 @@ def test_shares_in_transit_take_a_quarter_of_the_memory():
     harness = Harness(memory_bytes=20 * SHARE_BYTES, disk_bytes=1 << 30)
     harness.add_job("j", 40, reused="a", limit="link")
     assert len(harness.list_ordered_shares("w0")) == 4
+
+
+@pytest.mark.parametrize(("memory_share_count", "expected_count"), [(9.2, 4), (6, 3), (5, 2), (3, 1)])
+def test_one_more_dealt_share_is_in_transit_if_all_fit_half_of_the_memory(memory_share_count, expected_count):
+    harness = Harness(memory_bytes=int(memory_share_count * SHARE_BYTES * 4 / 3), disk_bytes=1 << 30)
+    harness.add_job("j", 40, reused="a", paths=Paths(is_dealt=True), shard_bytes_per_second=1e6)
+    assert len(harness.scheduler._shares.in_transit) == expected_count
 
 
 def test_shares_are_sent_no_further_ahead_than_the_caches_reach():

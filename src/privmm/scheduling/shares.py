@@ -240,7 +240,11 @@ class ShareTracker:
         return self.downlinks[worker].fetches.pop(share)
 
     def _update_downlink(self, worker: FleetWorker, share: Share, sign: int) -> None:
-        """A downlink is full once it has enough on order to stay busy, or its memory for that is full."""
+        """A downlink is full once it has enough on order to stay busy, or its memory for that is full.
+
+        A dealt share keeps its memory while its last segment is dealt and pulled, and most shards are free.
+        So one more is ordered, if all fit twice that memory, which a worker keeps ready for eviction.
+        """
         downlink, rate = self.downlinks[worker], self._fleet.pace.link_bytes_per_second
         self.transit_bytes += sign * share.spec.packed_bytes
         downlink.size_bytes += sign * share.spec.packed_bytes
@@ -249,6 +253,8 @@ class ShareTracker:
         # A shard divides its rate among all workers, so a fast link needs several segments at once.
         rate_load = downlink.segment_count * self._fleet.shard_bytes_per_second / (rate * len(self.downlinks))
         latency_load = downlink.size_bytes / (rate * tuning.ORDER_LATENCY_S)
-        load = max(downlink.size_bytes / (memory_bytes + 1), min(rate_load, latency_load))
+        size_bytes, extra_bytes = downlink.size_bytes, share.spec.packed_bytes * share.paths.is_dealt
+        size_bytes = min(size_bytes, max(size_bytes - extra_bytes, (size_bytes + extra_bytes) // 2))
+        load = max(size_bytes / (memory_bytes + 1), min(rate_load, latency_load))
         self.free_links = self.free_links.with_membership(worker, load <= 1)
         self.open_links = self.open_links.with_membership(worker, load <= tuning.MAX_WAVE_LOAD)

@@ -35,6 +35,8 @@ _SEND_S_PER_BYTE = 0.7 * cost_model.S_PER_SHARE_BYTE
 _ENCODE_S_PER_BYTE = cost_model.S_PER_SHARE_BYTE - _SEND_S_PER_BYTE
 _DEAL_S_PER_BYTE = 1.2e-9
 """Of a dealer's input, with its z."""
+_DELAY_SPREAD = 3.5
+"""Of acknowledgements on real machines: the mean delay and four deviations, over the mean."""
 _SOCKET_BUFFER_BYTES = 1 << 19
 _WRITE_HIGH_WATER_BYTES, _WRITE_LOW_WATER_BYTES = 1 << 18, 1 << 16
 
@@ -71,7 +73,7 @@ class SimulatedSession:
         return self._clock.round_trip_s
 
     def get_max_round_trip_s(self) -> float:
-        return self._clock.round_trip_s + self._cluster.settings.acknowledgement_delay_s
+        return self._clock.round_trip_s + _DELAY_SPREAD * self._cluster.settings.acknowledgement_delay_s
 
     def add_cost(self, cost_s: float) -> None:
         """No simulated worker floods a shard, so it has no budget."""
