@@ -5,6 +5,7 @@ from typing import get_args
 
 import numpy as np
 import pytest
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from privmm.coding import masks, sharing
 from privmm.coding.masks import KeyStream, Purpose, fill_from_key, fill_uniform
@@ -172,6 +173,13 @@ def test_key_streams_are_disjoint():
     arguments = list(itertools.product(Purpose, range(len(PRIMES)), (0, 1, 1 << 16)))
     data = np.concatenate([KeyStream(bytes(32), *fields).read(1 << 18) for fields in arguments])
     assert np.unique(data.view(np.uint64)).size == data.size // 8
+
+
+def test_a_key_stream_is_that_of_ctr_mode_from_its_first_byte():
+    key, sizes = bytes(range(32)), (0, 5, 20, 12, 3, 300_001, 16)
+    stream, counter = KeyStream(key, Purpose.PIECE_CHECK, 2, 3), bytes([0, 1, 0, 2, 0, 0, 0, 3]) + bytes(8)
+    expected = Cipher(algorithms.AES256(key), modes.CTR(counter)).encryptor().update(bytes(sum(sizes)))
+    assert b"".join(stream.read(size).tobytes() for size in sizes) == expected
 
 
 def test_keys_do_not_depend_on_the_numpy_seed():

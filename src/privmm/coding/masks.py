@@ -1,7 +1,7 @@
 """Uniform masks and secret check vectors, from AES-256-CTR under one key a sharing.
 
 The 128-bit counter is (purpose, prime index, tile index, block number). Streams differ in the first
-three fields and are far shorter than 2^64 blocks, so they are disjoint. Within a stream, the T masks
+three fields and are far shorter than 2^32 blocks, so they are disjoint. Within a stream, the T masks
 of a tile take consecutive, disjoint ranges.
 """
 
@@ -33,12 +33,16 @@ def draw_keys(count: int) -> bytes:
 
 class KeyStream:
     def __init__(self, key: bytes, purpose: Purpose, prime_index: int = 0, tile_index: int = 0) -> None:
-        counter = struct.pack(">HHIQ", purpose, prime_index, tile_index, 0)
-        self._encryptor = Cipher(algorithms.AES256(key), modes.CTR(counter)).encryptor()
+        # OpenSSL computes GCM's key stream twice as fast. It is that of CTR mode from block 2 on.
+        cipher, nonce = algorithms.AES256(key), struct.pack(">HHII", purpose, prime_index, tile_index, 0)
+        self._first_blocks = Cipher(cipher, modes.CTR(nonce + bytes(4))).encryptor().update(_ZEROS[:32])
+        self._encryptor = Cipher(cipher, modes.GCM(nonce)).encryptor()
 
     def read(self, size_bytes: int) -> Bytes:
         output = np.empty(size_bytes + 16, np.uint8)  # update_into needs one spare cipher block.
-        for start in range(0, size_bytes, _BLOCK_SIZE_BYTES):
+        first_bytes, self._first_blocks = self._first_blocks[:size_bytes], self._first_blocks[size_bytes:]
+        output.data[: len(first_bytes)] = first_bytes
+        for start in range(len(first_bytes), size_bytes, _BLOCK_SIZE_BYTES):
             self._encryptor.update_into(_ZEROS[: size_bytes - start], output[start:].data)
         return output[:size_bytes]
 
