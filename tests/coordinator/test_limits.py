@@ -70,6 +70,13 @@ async def test_evicted_computation_is_not_started_again_while_it_runs():
     assert compute.call_count == 2
 
 
+async def test_cycle_of_projections_that_exceeds_the_cache_by_one_mostly_hits():
+    cache, compute = TaskCache(40 << 30), mock.AsyncMock()
+    for index in 10 * list(range(40)):
+        await cache.get_or_compute(("set", index), 1 << 30, compute)
+    assert compute.call_count < 100
+
+
 def test_budget_limits_a_flood_to_one_percent_of_the_time():
     budget, now, spent_s = MessageBudget(), 0.0, 0.0
     while now < 100:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import heapq
 import itertools
+import random
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
@@ -66,8 +67,11 @@ class LruCache(Generic[ValueT]):
             self.size_bytes += self._entries[key][1]
         self._entries.move_to_end(key)
         while self.size_bytes > self.capacity_bytes and len(self._entries) > 1:
-            self.discard(next(iter(self._entries)))
+            self.discard(self._choose_evicted_key())
         return self._entries[key][0]
+
+    def _choose_evicted_key(self) -> tuple[str, Hashable]:
+        return next(iter(self._entries))
 
     def list_values(self) -> list[ValueT]:
         return [value for value, _ in self._entries.values()]
@@ -87,6 +91,10 @@ class TaskCache(LruCache[asyncio.Task[ValueT]]):
     def __init__(self, capacity_bytes: int) -> None:
         super().__init__(capacity_bytes)
         self._running: dict[tuple[str, Hashable], asyncio.Task[ValueT]] = {}
+
+    def _choose_evicted_key(self) -> tuple[str, Hashable]:
+        """A batch uses its models in a cycle. If one did not fit, the least recent would always be next."""
+        return random.choice(list(self._entries)[:-1])
 
     async def get_or_compute(
         self, key: tuple[str, Hashable], size_bytes: int, compute: Callable[[], Coroutine[Any, Any, ValueT]]
