@@ -84,6 +84,19 @@ def test_traffic_is_reported_before_a_job_can_end_with_its_first_recipients():
     assert sum(event.sent_bytes for event in mesh.events) == mesh.totals.sent_bytes
 
 
+def test_traffic_of_a_large_dealing_is_reported_once_a_check(monkeypatch):
+    monkeypatch.setattr("privmm.coordinator.shard.dealing_state._LARGE_DEALING_BYTES", 0)
+    mesh = Mesh()
+    for worker in mesh.workers[8:]:
+        worker.shard_latency_s = 1
+    mesh.order_share(dealers=mesh.workers[:8])
+    mesh.run_until(lambda: mesh.totals.peer_bytes)
+    mesh.clock.run_until(lambda: False, 0.2)
+    assert len(mesh.events) <= 4 and mesh.dealings
+    assert sum(event.peer_bytes for event in mesh.events) == mesh.totals.peer_bytes
+    assert sum(event.sent_bytes for event in mesh.events) == mesh.totals.sent_bytes
+
+
 @pytest.mark.parametrize("change", [flip_bit, lambda payload: np.full(payload.nbytes, 255, np.uint8).data])
 def test_wrong_dealers_are_located_reported_and_then_ignored(change):
     mesh = Mesh()

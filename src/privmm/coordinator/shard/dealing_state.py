@@ -24,6 +24,9 @@ from privmm.scheduling.events import DealingTimedOut, PeerTrafficCounted
 
 _MAX_DEALER_BUFFER_BYTES = 2 << 20
 _CHECK_INTERVAL_S = 0.05
+_LARGE_DEALING_BYTES = 4 << 20
+"""Of one recipient's subshares. Such traffic is reported once a check, since each report wakes the scheduler.
+Less is reported for each recipient, since its job may end before the next check."""
 _ALL_SPARES_DURATION_S = 600.0
 _PAUSE_FACTOR = 10
 """A dealer that has left a dealing deals again after this multiple of the time that it delayed the others."""
@@ -195,7 +198,10 @@ class DealingState:
                 self._needs_all_spares_until = now + _ALL_SPARES_DURATION_S
             self._count_timeouts(dealing, now > dealing.sealed_at + timeouts.get_stall_timeout(dealing))
         else:
-            self._report_traffic(dealing, dealing.slicing.threshold * dealing.subshare_size_bytes)
+            self._totals.peer_bytes += (peer_bytes := dealing.slicing.threshold * dealing.subshare_size_bytes)
+            dealing.unreported_peer_bytes += peer_bytes
+            if peer_bytes < _LARGE_DEALING_BYTES:
+                self._report_traffic(dealing)
             self._remove_recipient(dealing, session)
         return True
 
@@ -243,6 +249,8 @@ class DealingState:
         malicious_count = self._count_malicious_workers()
         for dealing in list(self.dealings.values()):
             dealing.backlog_s += now - self._check_at  # A stalled shard renews no lease, and reads no report.
+            if dealing.unreported_peer_bytes:
+                self._report_traffic(dealing)
             if not dealing.is_mostly_writable():  # The cause may be the shard's own link.
                 dealing.writable_since = now
             if not (sessions := list(dealing.waiting_recipients)):
@@ -275,12 +283,10 @@ class DealingState:
         self._actions.send_event(PeerTrafficCounted(transfer.command.run.run_id, size_bytes))
         self._send_directly(transfer, sessions, mask)
 
-    def _report_traffic(self, dealing: Dealing, peer_bytes: int = 0) -> None:
-        """Call for each recipient, since a job may end with the first few."""
-        run_id = dealing.transfer.command.run.run_id
-        self._totals.peer_bytes += peer_bytes
-        self._actions.send_event(PeerTrafficCounted(run_id, dealing.unreported_bytes, 0, peer_bytes))
-        dealing.unreported_bytes = 0
+    def _report_traffic(self, dealing: Dealing) -> None:
+        counts = dealing.unreported_bytes, 0, dealing.unreported_peer_bytes
+        self._actions.send_event(PeerTrafficCounted(dealing.transfer.command.run.run_id, *counts))
+        dealing.unreported_bytes = dealing.unreported_peer_bytes = 0
 
     def _count_malicious_workers(self) -> int:
         return count_malicious_workers(count_names(self._sessions))

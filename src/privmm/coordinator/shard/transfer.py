@@ -128,7 +128,8 @@ class Dealing:
     majority_s: float | None = None
     """From the seal until at most half of the recipients waited."""
     unreported_bytes: int = 0
-    """Sent to the dealers, and not yet known to the scheduler."""
+    unreported_peer_bytes: int = 0
+    """Sent to the dealers and by them, and not yet known to the scheduler."""
 
     def __post_init__(self) -> None:
         self.mask = (1 << self.positions.stop) - (1 << self.positions.start)
