@@ -15,7 +15,7 @@ import zarr
 
 from privmm import ClusterUnavailableError, InvalidInputError, Job, LocalCluster
 from privmm.client.batch import matrices, plan
-from privmm.client.batch.budget import choose_result_limit
+from privmm.client.batch.budget import choose_result_limit, get_free_bytes
 from privmm.client.batch.ledger import Ledger
 from privmm.client.batch.ledger_store import STORE_NAME
 from privmm.client.upload import UploadSource
@@ -174,6 +174,16 @@ def test_default_result_space_counts_copies_inputs_and_shared_hosts(client):
     assert choose_limit(("a", 1000), ("a", 1000), ("a", 1000)) == 200
     assert choose_limit(("a", 1000), ("b", 9000), ("c", 9000)) == 700
     assert choose_limit(("a", 10)) == 0
+
+
+def test_resumed_part_counts_the_free_space_of_all_disks(client):
+    status = client.get_cluster_status()
+    coordinators = [
+        msgspec.structs.replace(status.coordinators[0], endpoint=Endpoint(host, 1), disk_free_bytes=size)
+        for host, size in (("a", 1000), ("b", 4000), ("c", 4000))
+    ]
+    status = msgspec.structs.replace(status, coordinators=coordinators)
+    assert (get_free_bytes(status), get_free_bytes(status, is_evenly_filled=False)) == (1500, 4500)
 
 
 def test_zarr_directory_is_one_input_and_its_changes_are_seen(run_batch, client):

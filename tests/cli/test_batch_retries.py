@@ -46,3 +46,13 @@ def test_error_that_ends_a_wait_keeps_its_kind(client, monkeypatch):
     with pytest.raises(ClusterUnavailableError) as caught:
         client.multiply([[1]], [[1]])
     assert caught.value.kind is FailureKind.ACCESS_DENIED
+
+
+@pytest.mark.parametrize("has_invalid_input", [False, True])
+def test_dry_run_is_retryable_if_every_failure_is(client, has_invalid_input):
+    def fail_to_connect():
+        raise ConnectionResetError
+
+    cohorts = ({"invalid": [[1, 2]]} if has_invalid_input else {}) | {"a": fail_to_connect}
+    assert client.estimate_batch(cohorts, *INPUTS[1:]).is_retryable != has_invalid_input
+    assert not client.estimate_batch(*INPUTS).is_retryable

@@ -1,5 +1,6 @@
 """Long tables, Arrow streams, and cohorts whose columns differ, from their sources to scores."""
 
+import functools
 import io
 import os
 from pathlib import Path
@@ -218,7 +219,46 @@ def test_dry_run_has_the_refusals_that_the_headers_decide(client, suffix, fault)
     assert failures and failures == client.run_batch(*arguments, format="parquet", **options).failures
 
 
-@pytest.mark.parametrize("stems", [("data_2023", "data_2024"), ("data_1", "data_2")], ids=str)
+@pytest.mark.parametrize(
+    ("directory", "stems"),
+    [
+        ("site=south", ("part.2", "part.3")),
+        ("site=south", ("part.2023", "part.2024")),
+        ("south", ("part-00003-c000", "part-00007-c000")),
+    ],
+    ids=str,
+)
+def test_parts_of_a_long_table_are_recognized_without_the_first(client, directory, stems):
+    os.mkdir(directory)
+    for stem in stems:
+        Path(f"{directory}/{stem}.csv").write_text("id,code,value\np,x,1\n")
+    with pytest.raises(InvalidInputError, match="Pass the directory above it"):
+        client.run_batch(
+            directory, {"m": pd.Series({"x": 1})}, "scores", features_options={"long": "id,code,value"}
+        )
+
+
+def test_consumer_starts_after_every_query_is_read(client):
+    read_indexes, read_counts = [], []
+
+    def run_query(index):
+        def iterate_batches():
+            yield from table.to_batches()
+            read_indexes.append(index)
+
+        return pa.RecordBatchReader.from_batches(table.schema, iterate_batches())
+
+    table = pa.table({"x": [1, 2]})
+    cohorts = {f"c{index}": functools.partial(run_query, index) for index in range(6)}
+    client.run_batch(
+        cohorts, {"m": pd.Series({"x": 1})}, consumer=lambda *_: read_counts.append(len(read_indexes))
+    )
+    assert read_counts == [6] * 6
+
+
+@pytest.mark.parametrize(
+    "stems", [("data_2023", "data_2024"), ("data_1", "data_2"), ("part-2023", "part-2024")], ids=str
+)
 def test_long_cohorts_may_be_numbered_by_year_or_site(client, stems):
     os.mkdir("cohorts")
     for stem in stems:

@@ -282,3 +282,65 @@ def test_code_that_another_model_lists_is_no_second_spelling(client, tmp_path, c
     models = {str(index): pd.Series({code: 10, "V58": 1}) for index, code in enumerate(codes)}
     assert not client.run_batch({"a": cells}, models, tmp_path, features_options=LONG, **BOTH).failures
     assert [np.load(tmp_path / f"a__{name}.npy").ravel().tolist() for name in models] == [[11, 0], [1, 10]]
+
+
+def create_cells(codes):
+    return pd.DataFrame({"patient_id": "p1", "code": codes, "value": 1})
+
+
+@pytest.mark.parametrize("code", ["e119", "NA"])
+def test_bare_model_lists_no_code(client, tmp_path, code):
+    models = {"m": pd.Series({"E119": 1}), "bare": np.ones((2, 1), int)}
+    cohorts = {"a": create_cells(["E119", code])}
+    summary = client.run_batch(cohorts, models, tmp_path, features_options=LONG, missing_weights="zero")
+    assert repr(code) in summary.failures["a__m.npy"]
+
+
+@pytest.mark.parametrize(
+    ("codes", "row_ids"),
+    [
+        (["8.45", "250.10"], ["008.45", "250.10"]),
+        (["38.90", "250.10"], ["038.9", "250.10"]),
+        (["401.90", "250.00"], ["401.9", "250.00"]),
+        (["250.1", "038.9"], ["250.10", "038.9"]),
+    ],
+    ids=str,
+)
+def test_one_kind_of_zero_proves_nothing_about_the_other(client, codes, row_ids):
+    with pytest.raises(InvalidInputError, match=f"'{codes[0]}' where the weights have '{row_ids[0]}'"):
+        client.multiply(create_cells(codes), pd.Series(1, row_ids), features_options=LONG, **BOTH)
+
+
+@pytest.mark.parametrize("ids", [("1001", "1002"), ("ann", "bob", "cy", "di")], ids=str)
+@pytest.mark.parametrize("header", ["----------,----,-----", "Patient ID,Lab code,Result"])
+@pytest.mark.parametrize("index", [0, 2])
+def test_further_header_of_a_long_table_gets_no_score(client, tmp_path, ids, header, index):
+    rows = [f"{row_id},{'age' if row_id != ids[0] else 'note'},1" for row_id in ids]
+    (path := tmp_path / "a.csv").write_text("\n".join(["patient_id,code,value", *rows]))
+    assert len(client.multiply(path, MODEL, features_options=LONG, **BOTH)) == len(ids)
+    path.write_text("\n".join(["patient_id,code,value", *rows[:index], header, *rows[index:]]))
+    with pytest.raises(InvalidInputError, match="further header row"):
+        client.multiply(path, MODEL, features_options=LONG, **BOTH)
+
+
+@pytest.mark.parametrize("key", ["smoker,age", "[smoker, age]", "rare,age"])
+def test_codes_to_ignore_are_not_taken_for_one_name(client, key):
+    options = LONG | {"ignore_columns": [key]}
+    with pytest.raises(InvalidInputError, match="joins codes"):
+        client.multiply(create_cells(["smoker", "age"]), MODEL, features_options=options, **BOTH)
+    assert client.multiply(create_cells([key, "age"]), MODEL, features_options=options, **BOTH).item() == 1
+
+
+@pytest.mark.parametrize(("value", "unused_value"), [("3,250", "250.1"), ("1.250", "120,80")])
+@pytest.mark.parametrize("is_ignored", [False, True])
+def test_unused_code_does_not_choose_the_decimal_mark(client, tmp_path, value, unused_value, is_ignored):
+    (path := tmp_path / "a.csv").write_text(f"patient_id;code;value\np1;age;{value}\np1;note;{unused_value}")
+    options = {"features_options": LONG | {"ignore_columns": ["note"]}} if is_ignored else BOTH
+    with pytest.raises(InvalidInputError, match="either a decimal mark or a thousands separator"):
+        client.multiply(path, MODEL[["age"]], as_float=True, **{"features_options": LONG} | options)
+
+
+def test_infinity_is_not_blamed_on_another_decimal(client, tmp_path):
+    (path := tmp_path / "a.csv").write_text("patient_id,smoker,age\np1,0.5,21.25\np2,Inf,30.25\n")
+    with pytest.raises(InvalidInputError, match="not finite"):
+        client.multiply(path, MODEL[["smoker", "age"]], as_float=True)

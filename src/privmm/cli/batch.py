@@ -116,7 +116,8 @@ def group(as_json: bool, dry_run: bool, **arguments: Any) -> None:
         print_json(estimate) if as_json else print_estimate(estimate)
         if estimate.failures:
             print_failures(estimate.failures)
-            raise click.ClickException(f"{len(estimate.failures)} would fail")
+            error_type = JobFailedError if estimate.is_retryable else InvalidInputError
+            raise error_type(f"{len(estimate.failures)} would fail")
         return
     try:
         with display:

@@ -6,7 +6,7 @@ its place, because that would be a guess: the pair is refused, and ignore_column
 
 import re
 import unicodedata
-from collections.abc import Collection, Container, Iterable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from decimal import Decimal
 
 from privmm.chunks.labels import Axis
@@ -14,7 +14,7 @@ from privmm.client.formats.names import NULL_SPELLINGS, format_names, remove_inv
 from privmm.errors import FailureKind, InvalidInputError
 
 _FLOAT_PATTERN = re.compile(r"-?[0-9]+\.0|-?[0-9](\.[0-9]+)?e\+[0-9]{1,2}")
-_NUMBER_PATTERN = re.compile(r"0*([0-9]+)(?:(\.[0-9]+?)0*)?")
+_NUMBER_PATTERN = re.compile(r"(?P<leading>0*)(?P<whole>[0-9]+)(?:(?P<decimals>\.[0-9]+?)(?P<trailing>0*))?")
 
 
 def check_unread_names(features: Axis, row_ids: Sequence[str], allows_absent_features: bool = False) -> None:
@@ -36,11 +36,11 @@ def check_absent_names(
     weights: Axis,
     intercept: str | None,
     allows_absent_features: bool,
-    used_columns: Container[str] = (),
+    is_listed: Callable[[str], bool],
 ) -> None:
     """Refuse a name that only one side has, and whose term would be 0, unless it is truly absent.
 
-    `used_columns` are the names that any model of the batch lists, so each is a code in its own right.
+    `is_listed` accepts the names that any model of the batch lists, so each is a code in its own right.
     """
     names, row_ids = features.labels or (), weights.labels or ()
     check_unread_names(features, row_ids, allows_absent_features)
@@ -52,9 +52,7 @@ def check_absent_names(
             kind=FailureKind.DIFFERENT_NAMES,
         )
     # In a long table, some rows may have a null, or another spelling of a name that other rows match.
-    unknown_codes = (
-        [name for name in unlisted_names if name not in used_columns] if features.is_long_table else []
-    )
+    unknown_codes = [name for name in unlisted_names if not is_listed(name)] if features.is_long_table else []
     if null_codes := sorted(NULL_SPELLINGS.intersection(unknown_codes)):
         raise InvalidInputError(
             f"The features have rows with a missing code ({format_names(null_codes)}). Fill it in or remove "
@@ -64,8 +62,8 @@ def check_absent_names(
     pairs = _find_near_names(unlisted_names, absent_ids) or _find_near_names(unknown_codes, id_set)
     if weights.is_long_table and not pairs:
         pairs = _find_near_names(names, absent_ids)
-    pairs += _find_unpadded_names(unlisted_names, absent_ids, names)
-    pairs += [pair[::-1] for pair in _find_unpadded_names(absent_ids, unlisted_names, row_ids)]
+    pairs += _find_unpadded_names(unlisted_names, absent_ids, names, row_ids)
+    pairs += [pair[::-1] for pair in _find_unpadded_names(absent_ids, unlisted_names, row_ids, names)]
     if pairs:
         raise InvalidInputError(
             f"The features have {format_names([name for name, _ in pairs])} where the weights have "
@@ -92,21 +90,35 @@ def _find_near_names(names: Collection[str], other_names: Collection[str]) -> li
     return [(name, other) for name in names if (other := others_by_spelling.get(_fold_spelling(name)))]
 
 
-def _remove_padding(name: str) -> str:
-    """Return what a column of numbers keeps of `name`: 42 of 042, and 250.1 of 250.10."""
-    match = _NUMBER_PATTERN.fullmatch(name)
-    return match[1] + (match[2] or "") if match else name
+def _match_numbers(names: Collection[str]) -> list[re.Match[str]]:
+    return list(filter(None, map(_NUMBER_PATTERN.fullmatch, names)))
+
+
+def _remove_padding(match: re.Match[str]) -> str:
+    """Return what a column of numbers keeps of a name: 42 of 042, and 250.1 of 250.10."""
+    return _fold_spelling(match["whole"] + (match["decimals"] or ""))
+
+
+def _has_fixed_scale(axis: Collection[str]) -> bool:
+    """Return whether all names are numbers with equally many decimals, as those of a DECIMAL column are."""
+    return len({len(name.partition(".")[2]) for name in axis}) == 1 and len(_match_numbers(axis)) == len(axis)
 
 
 def _find_unpadded_names(
-    names: Collection[str], other_names: Collection[str], all_names: Iterable[str]
+    names: Collection[str], other_names: Collection[str], axis: Collection[str], other_axis: Collection[str]
 ) -> list[tuple[str, str]]:
     """Pair each of `names` with one of `other_names` that has further zeros, and is otherwise the same.
 
-    If any of `all_names`, the whole axis of `names`, has such a zero, no column of numbers has lost them.
+    If any name of `axis`, which has all of `names`, has such a zero, no column of numbers has lost that kind.
     """
-    padded_names = sorted(name for name in other_names if _remove_padding(name) != name)
-    if not (names and padded_names) or any(_remove_padding(name) != name for name in all_names):
+    padded = [match for match in _match_numbers(sorted(other_names)) if match["leading"] or match["trailing"]]
+    if not (names and padded):
         return []
-    padded_by_number = {_fold_spelling(_remove_padding(name)): name for name in padded_names}
-    return [(name, other) for name in sorted(names) if (other := padded_by_number.get(_fold_spelling(name)))]
+    numbers = _match_numbers(axis)
+    kinds = {kind for kind in ("leading", "trailing") if not any(match[kind] for match in numbers)}
+    if _has_fixed_scale(other_axis) and not _has_fixed_scale(axis):  # That column has added them.
+        kinds.add("trailing")
+    others = {_remove_padding(match): match[0] for match in padded if any(map(match.group, kinds))}
+    keys = {name: _fold_spelling(name) for name in names}
+    keys |= {match[0]: _remove_padding(match) for match in _match_numbers(names)}
+    return [(name, others[key]) for name, key in sorted(keys.items()) if key in others]

@@ -3,6 +3,7 @@
 import bisect
 import contextlib
 import itertools
+import statistics
 import threading
 from collections.abc import Iterable, Iterator
 
@@ -18,12 +19,13 @@ def get_result_size(shape: tuple[int, int]) -> int:
     return 8 * shape[0] * shape[1]
 
 
-def get_free_bytes(status: ClusterStatus) -> float:
+def get_free_bytes(status: ClusterStatus, is_evenly_filled: bool = True) -> float:
     """Return the size of the matrices that the cluster can still store, with all their copies."""
     coordinators = [info for info in status.coordinators if info.is_reachable and not info.is_retiring]
     # Coordinators on one host may share a disk. Chunks are spread evenly, so the fullest disk is the limit.
     host_count = len({info.endpoint.host for info in coordinators})
-    free_bytes = host_count * min((info.disk_free_bytes for info in coordinators), default=0)
+    sizes_bytes = [info.disk_free_bytes for info in coordinators] or [0]
+    free_bytes = host_count * (min(sizes_bytes) if is_evenly_filled else statistics.fmean(sizes_bytes))
     copy_count = 2 if len(status.coordinators) > 1 else 1
     return free_bytes / copy_count
 

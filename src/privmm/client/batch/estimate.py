@@ -24,7 +24,7 @@ from privmm.client.scoring.factors import iterate_blocks
 from privmm.client.transport import create_path
 from privmm.client.upload import UploadSource
 from privmm.coding.parameters import Layout, divide_up
-from privmm.errors import ClusterUnavailableError, PrivmmError
+from privmm.errors import ClusterUnavailableError, PrivmmError, classify_error
 from privmm.field.primes import get_packed_size
 from privmm.planning import planner
 from privmm.planning.cost_model import JOB_LATENCY_S, SLOWDOWN, Estimate, FleetSummary
@@ -50,6 +50,8 @@ class BatchEstimate(msgspec.Struct, kw_only=True):
     skipped_count: int
     failures: dict[str, str]
     """Only those that the shapes and the first rows show."""
+    is_retryable: bool = False
+    """Whether there are failures, and each may be gone in a later run."""
     plans: dict[str, int] = {}
     """The planner's description of each plan, with its count of jobs."""
     min_elapsed_s: float = 0.0
@@ -78,6 +80,10 @@ class BatchEstimate(msgspec.Struct, kw_only=True):
     coordinator_core_count: int = 0
     local_elapsed_s: float = 0.0
     """The time that the coordinators' cores would need alone, if they are as fast as this machine's."""
+
+    def add_failure(self, product: Product, error: Exception) -> None:
+        self.is_retryable = (self.is_retryable or not self.failures) and classify_error(error).is_transient
+        self.failures |= {item.output_name: str(error) for item in product.unpack()}
 
 
 class _Description(NamedTuple):
@@ -150,7 +156,7 @@ class _Estimator:
             except ClusterUnavailableError:
                 raise
             except PrivmmError as error:
-                self._estimate.failures |= {item.output_name: str(error) for item in product.unpack()}
+                self._estimate.add_failure(product, error)
 
     def add_times(self) -> None:
         estimate, part_count = self._estimate, self._plan.part_count
@@ -260,7 +266,8 @@ def estimate_batch(plan: BatchPlan, client: CoreClient) -> BatchEstimate:
     )
     context = BatchContext(client, plan, ledger)
     estimator, refusals = _Estimator(context, estimate), context.find_refusals(products)
-    estimate.failures |= {item.output_name: str(error) for item, error in refusals.items()}
+    for product, error in refusals.items():
+        estimate.add_failure(product, error)
     estimator.add_products([product for product in products if product not in refusals])
     if estimate.plans:
         estimator.add_costs()

@@ -159,9 +159,9 @@ class _Run:
             for product, cause in refusals.items():
                 report_delivery(product, Delivery(None, cause))
             products = pack_products(context, [item for item in unspooled if item not in refusals])
-            # A part that starts late or resumes finds the batch's own inputs on the disks.
+            # A late or resumed part finds the batch's own inputs, which fill their uploaders' disks most.
             shared = list_shared_matrices(client, [ledger.batch_id] * (plan.part_count > 1))
-            plan.fit_window(products, get_free_bytes(status) + sum(map(get_stored_size, shared)))
+            plan.fit_window(products, get_free_bytes(status, not shared) + sum(map(get_stored_size, shared)))
             default_limit = choose_result_limit(status, plan.estimate_input_bytes(products))
             limit = plan.options.result_space
             limit = default_limit // plan.part_count if limit is None else limit

@@ -17,6 +17,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from privmm.chunks.labels import normalize_name
+from privmm.client.formats.columns import is_id_name
 from privmm.client.formats.names import (
     FLOAT_ID_PATTERN,
     TOTAL_ROW_IDS,
@@ -32,6 +33,9 @@ from privmm.client.formats.values import FloatConverter, IntegerBlock, ValueConv
 from privmm.errors import FailureKind, InvalidInputError
 
 _RUN_CELL_COUNT = 1 << 21
+_MAX_HEADER_COUNT = 3
+"""More IDs without a digit are taken for names."""
+_DIGIT_PATTERN = re.compile(r"\d")
 _INTEGER_PATTERN = re.compile(r"-?[0-9]{1,30}")
 _COLUMN_ROLE = "is a column or a partition key of a long table. To make it a feature, add rows with that code"
 
@@ -78,6 +82,12 @@ class LongTable:
                 raise InvalidInputError(
                     f"{key} is a code of {self._description}, and the index of a column. Remove it from "
                     f"ignore_columns, or give the code in quotes, as in \"ignore_columns='{key}'\"."
+                )
+            parts = [normalize_name(part.strip("[]'\" ")) for part in str(key).split(",")]
+            if len(parts) > 1 and normalize_name(str(key)) not in codes and codes.intersection(parts):
+                raise InvalidInputError(
+                    f"ignore_columns has the single name {key!r}, which joins codes of {self._description}. "
+                    "Give each code on its own: in a list, or by repeating the option."
                 )
         self._columns = _index_labels(codes.difference(normalize_name(str(key)) for key in keys))
 
@@ -200,12 +210,14 @@ class LongTable:
         used_columns = self._columns | dict.fromkeys(self._reader.unused_names, -1)
         indexes_by_code = {code: used_columns.get(normalize_name(code), -1) for code in self._codes}
         unused_codes = [code for code, index in indexes_by_code.items() if index < 0]
+        has_used_cell = np.zeros(len(self._rows), bool)
         for (row_ids, codes), values in self._read_cells(converter, unused_codes):
             try:
-                columns = _find_indexes(codes, indexes_by_code)
-                positions = _find_indexes(row_ids, self._rows) * len(self._columns) + columns
+                rows, columns = _find_indexes(row_ids, self._rows), _find_indexes(codes, indexes_by_code)
             except KeyError:
                 raise error from None
+            positions = rows * len(self._columns) + columns
+            has_used_cell[rows[columns >= 0]] = True
             cell_count += len(values)
             order = np.flatnonzero((positions < block_starts[-1]) & (columns >= 0))
             order = order[np.argsort(positions[order])]
@@ -214,6 +226,22 @@ class LongTable:
             yield _Run(spool.store_array(positions), spool.store_array(values[order]), offsets)
         if cell_count != self._cell_count:
             raise error
+        if not (has_used_cell.all() or may_hold_any_text(self._label_names[0], self._options)):
+            self._check_unused_ids(list(itertools.compress(self._rows, ~has_used_cell)))
+
+    def _check_unused_ids(self, row_ids: Sequence[str]) -> None:
+        """Refuse a header among `row_ids`, which have no used code. So no value of theirs refuses them."""
+        words = list(
+            itertools.islice(itertools.filterfalse(_DIGIT_PATTERN.search, self._rows), _MAX_HEADER_COUNT + 1)
+        )
+        are_words_rare = len(words) <= min(_MAX_HEADER_COUNT, len(self._rows) // 2)
+        for row_id in itertools.filterfalse(_DIGIT_PATTERN.search, row_ids):
+            if are_words_rare or is_id_name(row_id) or not any(map(str.isalpha, row_id)):
+                raise InvalidInputError(
+                    f"The column {self._label_names[0]!r} of {self._description} has {row_id!r}, which is "
+                    "unlike the other IDs and has no used code. Remove a summary or a further header row, "
+                    "or set raw_values=True if each text is an ID of its own."
+                )
 
     def _read_blocks(self, converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         row_count = min(len(self._rows), self._reader.sample_row_count or len(self._rows))

@@ -1,6 +1,7 @@
 """Evidence of a lost or stale file in the names that Spark, Dask, Arrow and Beam give to a table's parts."""
 
 import itertools
+import math
 import posixpath
 import re
 from collections import Counter, defaultdict
@@ -17,7 +18,7 @@ SPARK_PART_PATTERN = re.compile(
 """The separator is a dot if the write has partition keys."""
 _NUMBERED_PART_PATTERN = re.compile(r"(part[.-])([0-9]{1,9})(\.[a-z].*)")
 _WRITER_NAME_PATTERN = re.compile(rf"(part[.-]|data_|[0-9a-f]{{32}}-|{UUID}-)(?P<number>[0-9]+)\b.*")
-"""The default names of Spark, Dask, Arrow and DuckDB. Each counts from 0, unlike years or sites."""
+"""The default names of Spark, Dask, Arrow and DuckDB."""
 _MIN_YEAR = 1900
 
 
@@ -34,7 +35,12 @@ def check_whole_tables(directory: Location, names: list[str]) -> None:
     numbers = {
         name: int(match["number"]) for name in names if (match := _WRITER_NAME_PATTERN.fullmatch(name))
     }
-    if len(numbers) > 1 and 0 in numbers.values():
+    # Dask and Spark number by task, so a key=value directory may lack any number. DuckDB always starts at 0.
+    min_own_number = math.inf if "=" in directory.resolve().name else _MIN_YEAR
+    are_parts = [
+        number < (1 if name.startswith("data_") else min_own_number) for name, number in numbers.items()
+    ]
+    if len(numbers) > 1 and any(are_parts):
         raise InvalidInputError(
             f"{directory} holds the parts of one long table, such as {min(numbers)!r}, and each would "
             "give a part of a score. Pass the directory above it, or rename files that are separate tables."

@@ -33,6 +33,7 @@ class SpooledStream:
         self.description = f"The {type(source).__name__}"
         is_dataset = hasattr(type(source), "files")  # It reads the keys in their paths only on request.
         self.directory_path = posixpath.dirname(next(iter(source.files), "")) if is_dataset else ""
+        self.may_use_connection = hasattr(type(source), "__arrow_c_stream__")
         self._source = source
         self._batches: list[SpooledArray] = []
         self._error: str | None = None

@@ -43,6 +43,8 @@ class Factor:
         self.has_as_float = False
         self.used_columns: Container[str] | None = None
         self.listed_columns: Container[str] | None = None
+        self.is_listed: Callable[[str], bool] = lambda name: False
+        """With `used_columns`: returns whether any model of the call has this row ID."""
         self.memory_budget: MemoryBudget | None = None
         self.source_lock = threading.RLock()
         """Held while a function runs or a stream is read. The inputs of a call share one."""
@@ -103,6 +105,11 @@ class Factor:
         finally:
             with self._lock_source() if callable(self.source) else contextlib.nullcontext():
                 sources.clear()
+
+    @property
+    def has_read_query(self) -> bool:
+        """Whether the source has turned out to be a stream that a database's connection may serve."""
+        return "stream" in self._cache and bool(self._cache["stream"].may_use_connection)
 
     def load_source(self) -> Any:
         """A stream is read at once, because the next query on its connection would end it."""

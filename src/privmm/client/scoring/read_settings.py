@@ -35,14 +35,16 @@ class UsedColumns:
         self._lock = threading.Lock()
 
     def __contains__(self, name: object) -> bool:
-        name = normalize_name(str(name))
+        return self.is_listed(str(name)) or self._has_bare_model
+
+    def is_listed(self, name: str) -> bool:
+        """Return whether a model has the row ID `name`. A bare one uses every column, but lists none."""
+        name = normalize_name(name)
         with self._lock:
-            while not (self._has_bare_model or name in self._names):
-                if not self._unread_weights:
-                    return False
+            while name not in self._names and self._unread_weights:
                 self._read_names(self._unread_weights[-1])
                 self._unread_weights.pop()
-            return True
+            return name in self._names
 
     def _read_names(self, weights: Factor) -> None:
         try:
@@ -51,7 +53,7 @@ class UsedColumns:
             # If a later read succeeded, its features would be 0.
             weights.read_error = error.reword(str(error))
             return
-        self._has_bare_model = rows.labels is None and not (rows.undeclared or rows.unproven)
+        self._has_bare_model |= rows.labels is None and not (rows.undeclared or rows.unproven)
         self._names.update(rows.labels or ())
 
 
@@ -114,7 +116,7 @@ def apply_read_settings(
     if scoring.missing_weights and not (scoring.match_by_position or scoring.features_options["public"]):
         used_columns = UsedColumns(weights)
         for factor in features:
-            factor.used_columns = used_columns
+            factor.used_columns, factor.is_listed = used_columns, used_columns.is_listed
     elif not (scoring.missing_weights or scoring.match_by_position):
         listed_columns = UsedColumns(weights)
         for factor in features:

@@ -4,9 +4,10 @@ import re
 from collections import Counter
 from collections.abc import Sequence
 
-from privmm.client.formats.columns import is_id_name, select_columns
+from privmm.chunks.labels import normalize_name
+from privmm.client.formats.columns import find_unused_names, is_id_name, select_columns
 from privmm.client.formats.names import format_names, is_counter, is_feature_id_name
-from privmm.client.formats.options import ReadSettings
+from privmm.client.formats.options import ReadSettings, convert_to_list
 from privmm.client.formats.text.delimiter import check_single_column, detect_delimiter
 from privmm.client.formats.text.header import describe_second_header, find_header, get_rows, parse_names
 from privmm.client.formats.text.numbers import (
@@ -97,12 +98,30 @@ class TextLayout:
 
     def _detect_number_format(self, rows: list[Record], options: ReadSettings) -> None:
         reader, sampled_indexes = self.reader, self.used_indexes[:_SAMPLE_COLUMN_COUNT]
-        cells = ((row.line_number, row.get_cell(index)) for row in rows for index in sampled_indexes)
+        unused_lines = self._find_unused_lines(rows, options)
+        used_rows = (row for row in rows if row.line_number not in unused_lines)
+        cells = ((row.line_number, row.get_cell(index)) for row in used_rows for index in sampled_indexes)
         other_indexes = set(range(self.field_count)) - {*self.used_indexes, reader.id_index}
-        others = (row.get_cell(index) for row in rows for index in other_indexes)
+        others = (
+            row.get_cell(index)
+            for row in rows
+            for index in (range(self.field_count) if row.line_number in unused_lines else other_indexes)
+        )
         self.number_format = detect_number_format(reader.description, cells, others, self.delimiter, options)
         if self.number_format.has_decimal_commas:
             reader.number_marks.add(",")
+
+    def _find_unused_lines(self, rows: list[Record], options: ReadSettings) -> set[int]:
+        """Return the lines of a long table whose values are not read, and so may be anything."""
+        long_names = convert_to_list(options.get("long"))
+        if not long_names or (index := self.reader.label_indexes.get(long_names[1])) is None:
+            return set()
+        codes = {row.line_number: normalize_name(row.get_cell(index)) for row in rows}
+        unused_codes = find_unused_names(list(codes.values()), options)
+        unused_codes.update(
+            normalize_name(str(key)) for key in convert_to_list(options.get("ignore_columns"))
+        )
+        return {line_number for line_number, code in codes.items() if code in unused_codes}
 
     def _apply_header(self, ambiguity: str | None, options: ReadSettings) -> None:
         """Make the columns bare without a header, or record which match must prove an ambiguous one."""

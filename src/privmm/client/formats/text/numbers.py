@@ -173,6 +173,9 @@ def parse_cells(
         values = _cast_cells(numbers)
     if values.dtype.kind == "i":
         return converter.convert_block(values.reshape(shape), locate)
+    index: Any
+    for index in np.flatnonzero(np.isinf(values))[:1]:  # It may be why decimals are read as integers.
+        converter.convert_scalar(Decimal(numbers[index].as_py()), locate, *divmod(int(index), shape[1]))
     # Parsing is monotonic, so a float rounds as its text does unless it is a tie or too large.
     with np.errstate(over="ignore", invalid="ignore"):
         scaled = np.abs(values) * 2.0**converter.fractional_bits
@@ -181,7 +184,6 @@ def parse_cells(
     values = values.copy()
     values[inexact_indexes] = 0
     block = converter.convert_parsed_block(values.reshape(shape), locate)
-    index: Any
     for index, text in zip(inexact_indexes.tolist(), numbers.take(inexact_indexes).to_pylist(), strict=True):
         row, column = divmod(index, shape[1])
         block[row, column] = converter.convert_scalar(Decimal(text), locate, row, column)

@@ -1,0 +1,11 @@
+# `ignore_columns=hb,bmi` leaves out no code of a long table
+
+**Found by** a tester, a model, on 0.5.0. It is in 0.4.0 too.
+
+**Symptom.** The terms of both codes stayed in the score, with no error.
+
+**Cause.** The option is one name, and a long table accepts a name that it lacks.
+
+**Fix.** A name that is no code is refused if one of its comma-separated parts is.
+
+**Test.** `test_codes_to_ignore_are_not_taken_for_one_name` in `tests/client/test_absent_names.py`.
