@@ -367,21 +367,22 @@ class NightRun:
             self._upload_group(self._started_count - 1)
 
     def _upload_group(self, index):
-        """The clients upload equal parts, but one local client a later group. A coordinator copies them."""
+        """The clients upload equal parts, but one local client stores a later group on its own machine."""
         cluster, night, jobs = self.cluster, self._night, self._groups[index]
         (rows, inner, columns), clients = night.shape, list(cluster.clients.values())
-        clients = [clients[index % len(clients)]] if index and night.has_local_clients else clients
+        routes = list(itertools.product(clients, cluster.links))
+        if index and night.has_local_clients:
+            routes = [(client := clients[index % len(clients)], client.link)]
         widths = {job.a_id: rows for job in jobs} | {job.b_id: columns // night.scale_factor for job in jobs}
         size_bytes = (
             _INPUT_ENTRY_BYTES * inner * sum(widths[key] for key in widths.keys() - self._uploaded_ids)
         )
         self._uploaded_ids |= widths.keys()
-        routes = list(itertools.product(clients, cluster.links))
         progress = Counter()
 
         def finish_part():
             progress["parts"] += 1
-            if progress["parts"] == len(routes):
+            if progress["parts"] == len(routes) * len(cluster.links):
                 for client_id in cluster.clients:
                     cluster.submit_jobs([job for job in jobs if job.consumer_id == client_id], self._batch)
                 self._is_uploading = False
@@ -391,7 +392,7 @@ class NightRun:
             part_bytes = size_bytes // len(routes)
             links = [other for other in cluster.links if other is not link]
             for other in links:
-                cluster.copy_bytes("uploads", part_bytes // len(links), link, other)
+                cluster.copy_bytes("uploads", part_bytes // len(links), link, other, finish_part)
             cluster.count_client_bytes("uploads", part_bytes, client, link)
             client.link.start_transfer(0 if client.link is link else part_bytes, link, finish_part)
 

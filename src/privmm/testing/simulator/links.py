@@ -82,12 +82,13 @@ class ShardProcessor(Resource):
 class _Range:
     sender: Link
     size_bytes: float
+    remote_bytes: float
     is_read: bool = False
     on_consumed: Callable[[], None] | None = None
 
 
 class SimulatedClient:
-    """A client machine. It reads each product in row order, and all together `read_ahead_bytes` ahead."""
+    """A client machine. It reads each product in row order, with `read_ahead_bytes` for all remote reads."""
 
     def __init__(
         self, clock: Clock, link: Link, read_ahead_bytes: int = 576 << 20, poll_period_s: float = 0.0
@@ -102,7 +103,8 @@ class SimulatedClient:
     def read_block(self, product: object, sender: Link, size_bytes: int, on_done: Callable[[], None]) -> None:
         """Call it for the blocks of `product` in row order."""
         count = math.ceil(size_bytes / self._max_range_bytes)
-        ranges = [_Range(sender, size_bytes / count) for _ in range(count)]
+        remote_bytes = size_bytes / count * (sender is not self.link)
+        ranges = [_Range(sender, size_bytes / count, remote_bytes) for _ in range(count)]
         ranges[-1].on_consumed = on_done
         self._clock.call_at(self._clock.now + self._poll_period_s, self._add_ranges, product, ranges)
 
@@ -113,16 +115,14 @@ class SimulatedClient:
     def _advance_stream(self, product: object) -> None:
         reading, waiting = self._streams[product]
         while reading and reading[0].is_read:
-            self._room_bytes += (item := reading.popleft()).size_bytes
+            self._room_bytes += (item := reading.popleft()).remote_bytes
             if item.on_consumed:
                 self._clock.call_at(self._clock.now + self._poll_period_s, item.on_consumed)
         while waiting and (self._room_bytes > 0 or not reading):
             reading.append(item := waiting.popleft())
-            self._room_bytes -= item.size_bytes
+            self._room_bytes -= item.remote_bytes
             on_arrival = functools.partial(self._process_range, product, item)
-            item.sender.start_transfer(
-                item.size_bytes * (item.sender is not self.link), self.link, on_arrival
-            )
+            item.sender.start_transfer(item.remote_bytes, self.link, on_arrival)
         if not reading:
             del self._streams[product]
 
