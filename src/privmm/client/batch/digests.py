@@ -18,7 +18,7 @@ from privmm.protocol.api import MatrixSizeError
 
 _READ_SIZE_BYTES = 1 << 20
 _MAX_EXACT_INTEGER = 2.0**53
-_TILE_ROW_COUNT = 512
+_TILE_COLUMN_BYTES = 4096
 """Tiles halve the time of a transposition."""
 
 
@@ -78,24 +78,33 @@ def hash_matrix(factor: Factor) -> tuple[object, ...] | None:
     return None
 
 
+def _has_narrow_integers(factor: Factor) -> bool:
+    """Return whether a read as integers gives the float64 values. A function is not called for that."""
+    names = ("value_bits", "fractional_bits", "fill_missing")
+    if callable(factor.source) or any(factor.options.get(name) is not None for name in names):
+        return False
+    with factor.open_source() as source:
+        return source.dtype.itemsize <= 4
+
+
 def hash_columns(factor: Factor) -> ColumnDigests | None:
     """Describe features whose unlisted columns are read as 0, with digests that depend on no model.
 
     Return None if they are invalid or have no names, or if float64 may hide a change of their integers.
     """
     try:
-        with factor.open_source(as_float=True) as source:
+        with factor.open_source(as_float=not _has_narrow_integers(factor)) as source:
             names, used_columns = source.get_feature_axis().labels or (), factor.used_columns or ()
             indexes = [index for index, name in enumerate(names) if name in used_columns]
             if not indexes or len(set(names)) < len(names):
                 return None
             digests = [xxhash.xxh3_128() for _ in indexes]
-            for block in regroup_rows(iterate_blocks(source), _TILE_ROW_COUNT):
+            for block in regroup_rows(iterate_blocks(source), _TILE_COLUMN_BYTES // source.dtype.itemsize):
                 columns = np.ascontiguousarray(block.T[indexes])
                 if np.abs(columns).max() >= _MAX_EXACT_INTEGER:
                     return None
                 for digest, column in zip(digests, columns, strict=True):
-                    digest.update(column.data)
+                    digest.update(column.astype(float, copy=False).data)
             if source.max_rounding_error and factor.options["fractional_bits"] is not None:
                 return None
             labels = ascii([source.row_count, source.row_ids, source.row_id_name, source.column_names])
