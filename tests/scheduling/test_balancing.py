@@ -3,7 +3,9 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
+from privmm.coding.parameters import Code, Layout
 from privmm.planning.paths import Paths
 from privmm.protocol.commands import CancelSegment, OpenCell, SendSegment
 from privmm.scheduling import events, tuning
@@ -148,3 +150,19 @@ def test_next_dealt_input_is_sent_at_the_pace_of_the_jobs_before_it(
         counts.append(Counter(item.partition("-")[0] for item in harness.list_ordered_shares("w0"))["next"])
         harness.send_event(events.StopJob(f"job{index}"))
     assert counts == expected_counts
+
+
+@pytest.mark.parametrize(("is_collected", "expected_count"), [(False, 3), (True, 4)])
+def test_shard_of_the_night_opens_four_collected_cells(is_collected, expected_count):
+    harness, spec = Harness(worker_count=200, shard_memory_bytes=2816 << 20), build_spec("job", inner=64)
+    code = Code(36, 1, 2, 30, 30, 4)
+    layout = Layout(
+        replace(spec.layout.a, code=code, bounds=tuple(range(0, 50_005, 4167))),
+        replace(spec.layout.b, code=code, bounds=(0, 4000)),
+    )
+    paths = Paths(is_dealt=False, is_collected=is_collected)
+    harness.send_event(
+        events.StartJob(replace(spec, layout=layout, paths=paths, block_indexes=list(range(12))))
+    )
+    harness.advance()
+    assert len(harness.scheduler.window.cells) == expected_count

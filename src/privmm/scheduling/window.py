@@ -254,7 +254,7 @@ class Window:
             lead = -tuning.REMOTE_SHARD_PENALTY if job.is_remote_shard(shard) else lead
             return (shard.cell_count + 1) / shard.speed - lead, shard.reserved_bytes
 
-        shards = self._iterate_shards(_get_block_size(a, b) + _get_cell_size(a, b), job)
+        shards = self._iterate_shards(_get_block_size(a, b) + _get_cell_size(job, a, b), job)
         return min(
             (shard for shard in shards if shard.coordinator in coordinators), key=get_load, default=None
         )
@@ -277,7 +277,7 @@ class Window:
             if block.cells and (
                 len(block.cells) * spec.layout.block_count >= max_count
                 or not self._roles.may_open_cell(block.job, a, b)
-                or block.shard not in self._iterate_shards(_get_cell_size(a, b), block.job)
+                or block.shard not in self._iterate_shards(_get_cell_size(block.job, a, b), block.job)
             ):
                 return
             self._open_cell(block)
@@ -307,7 +307,7 @@ class Window:
             a,
             b,
             reused=self.list_reused_shares(job, block_index, part_index),
-            size_bytes=_get_cell_size(a, b),
+            size_bytes=_get_cell_size(job, a, b),
             operand_bytes=a.spec.resident_bytes + b.spec.resident_bytes,
             recovery_threshold=job.recovery_threshold,
             missing_count=job.recovery_threshold,
@@ -349,5 +349,12 @@ def _get_block_size(a: Share, b: Share) -> int:
     return get_product_buffer_bytes(a.geometry.width, b.geometry.width)
 
 
-def _get_cell_size(a: Share, b: Share) -> int:
-    return get_piece_buffer_bytes(a.geometry.code, a.geometry.width, b.geometry.width)
+def _get_cell_size(job: Job, a: Share, b: Share) -> int:
+    """Return what a cell reserves beside its block.
+
+    A collected cell gets pieces only in a fallback. They may then take half of the block's memory, which is
+    unused until the decoding.
+    """
+    piece_bytes = get_piece_buffer_bytes(a.geometry.code, a.geometry.width, b.geometry.width)
+    is_collected = job.spec.paths.is_collected and job.spec.layout.a.part_count == 1
+    return piece_bytes - is_collected * min(piece_bytes // 4, _get_block_size(a, b) // 2)
