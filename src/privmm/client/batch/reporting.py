@@ -45,6 +45,8 @@ from privmm.protocol.batch_api import (
 from privmm.protocol.failure_kinds import FailureGroups, redact_error
 
 REPORT_PERIOD_S = PART_LEASE_S / 7
+_REPORTS_PER_MEASUREMENT = 5
+"""After the first BOTTLENECK_WINDOW_S. A measurement is a mean over that window, and loads the leader."""
 
 
 def _truncate_text(text: str, length: int = MAX_FILE_NAME_LENGTH) -> str:
@@ -120,7 +122,7 @@ class PartReporter:
             ),
         )
 
-    def _poll_measurements(self) -> None:
+    def _poll_measurements(self, report_count: int = 1) -> None:
         """An early status covers less than a whole window, so it has less weight. A failure skips one."""
         transport, path = self._connection.transport, create_path("batches", self._batch_id)
         with contextlib.suppress(PrivmmError, TimeoutError):
@@ -131,7 +133,7 @@ class PartReporter:
             self._ends_at = None if remaining_s is None else time.monotonic() + remaining_s
             if status.bottleneck:
                 weight = math.ceil(min(time.monotonic() - self._started_at, BOTTLENECK_WINDOW_S))
-                self._bottleneck_weights[status.bottleneck] += weight
+                self._bottleneck_weights[status.bottleneck] += weight * report_count
                 self.update_progress(bottleneck=self._bottleneck_weights.most_common(1)[0][0])
 
     def send_report(self) -> PartReply:
@@ -151,11 +153,16 @@ class PartReporter:
         stop = threading.Event()
 
         def report_periodically() -> None:
+            report_count = 0
             while not stop.wait(REPORT_PERIOD_S):
+                report_count += 1
                 try:
                     self._measure_work()
                     self.send_report()
-                    self._poll_measurements()
+                    if report_count * REPORT_PERIOD_S < BOTTLENECK_WINDOW_S:
+                        self._poll_measurements()
+                    elif report_count % _REPORTS_PER_MEASUREMENT == 0:
+                        self._poll_measurements(_REPORTS_PER_MEASUREMENT)
                 except TakeoverError as error:
                     self._takeover_error = error
                     self.abort_run()

@@ -11,7 +11,7 @@ from privmm.errors import PrivmmError
 from privmm.protocol.batch_api import Bottleneck
 from privmm.protocol.operations_api import ClusterStatus
 
-SAMPLE_PERIOD_S = 10.0
+SAMPLE_PERIOD_S = 30.0
 
 
 class BatchSummary(msgspec.Struct, kw_only=True):

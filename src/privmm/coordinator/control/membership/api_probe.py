@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable
 from yarl import URL
 
 from privmm.coordinator.context import Context
+from privmm.coordinator.control.membership.leases import SHORT_TTL_S
 from privmm.coordinator.control.membership.registration import find_leader
 from privmm.coordinator.control.membership.resignation import EPOCH_PATH
 from privmm.coordinator.reports import fetch_reply
@@ -17,6 +18,7 @@ from privmm.errors import ClusterUnavailableError
 from privmm.metadata.records import CoordinatorRecord
 
 PROBE_INTERVAL_S = 2.0
+"""With the short lease. It grows with the lease, since each probe costs every etcd member a write."""
 _MIN_FAILURE_COUNT = 2
 """Of consecutive probes, each with the timeout of the lease, which is longer under a large load."""
 _MIN_COORDINATOR_COUNT = 3
@@ -46,7 +48,8 @@ class ApiProbe:
             if self.silent_epoch:
                 await handle_silence(epoch)
             elif not has_failed:
-                await asyncio.sleep(PROBE_INTERVAL_S)
+                lease = self._context.membership.leases.select_lease()
+                await asyncio.sleep(PROBE_INTERVAL_S * lease.ttl_s / SHORT_TTL_S)
 
     async def _is_leader_silent(self, leader: CoordinatorRecord) -> bool:
         """A failure counts only if this coordinator's own writes are fast, which shows a working quorum."""
