@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import json
 import os
 import shutil
 import stat
@@ -161,6 +162,18 @@ async def test_write_is_confirmed_only_after_its_file_and_its_name_are_synced(tm
 
 def has_saved_checkpoint(cluster, node):
     return node.preserver._saved.current == cluster.store.get_checkpoint()
+
+
+async def test_checkpoint_is_overwritten_in_place_and_synchronized(tmp_path, monkeypatch):
+    async with ChunkCluster(tmp_path, 1) as cluster:
+        [node], synced_contents = cluster.nodes, []
+        path = node.chunk_directory / "state" / "checkpoint.json"
+        monkeypatch.setattr(os, "fdatasync", lambda _: synced_contents.append(path.read_bytes()))
+        with path.open("rb") as file:
+            await create_matrix(cluster)
+            await node.preserver.save_state()
+            assert synced_contents[-1:] == [file.read()]
+        assert json.loads(synced_contents[-1])["current"] == list(cluster.store.get_checkpoint())
 
 
 async def restart_on_store(cluster, directory):

@@ -9,6 +9,7 @@ references protect nothing: it expires jobs and matrices that the right store ha
 import asyncio
 import contextlib
 import logging
+import os
 from collections.abc import Container
 from pathlib import Path
 
@@ -25,6 +26,7 @@ from privmm.private_files import synchronize_directory, write_private_file
 
 _NO_CHECKPOINT = Checkpoint("unreadable", 1)
 """No store includes it."""
+_SECTOR_BYTES = 512
 
 logger = logging.getLogger(__name__)
 
@@ -181,5 +183,19 @@ class Preserver:
             synchronize_directory(self._store.directory)
         self._preserved.save_ids(chunk_ids)
         self._unreferenced.save_ids(unreferenced_ids)
-        write_private_file(self._checkpoints_path, msgspec.json.encode(checkpoints))
+        content = msgspec.json.encode(checkpoints).ljust(_SECTOR_BYTES)
+        if not _overwrite_sector(self._checkpoints_path, content):
+            write_private_file(self._checkpoints_path, content)
         self._saved = checkpoints
+
+
+def _overwrite_sector(path: Path, content: bytes) -> bool:
+    """Write durably in place, if `path` and `content` are one sector each, which a disk does not tear.
+
+    Replies wait for the checkpoint, and this takes a fifth of the time of a rename.
+    """
+    with contextlib.suppress(OSError), path.open("r+b", buffering=0) as file:
+        if os.fstat(file.fileno()).st_size == len(content) == _SECTOR_BYTES == file.write(content):
+            os.fdatasync(file.fileno())
+            return True
+    return False

@@ -110,6 +110,7 @@ def open_temporary_job(
                 check_progress,
                 public=factor.options["public"],
                 ttl_s=TEMPORARY_LIFETIME_S,
+                is_temporary=True,
             )
         temporary_paths.append(create_path("matrices", matrix.id))
         return matrix

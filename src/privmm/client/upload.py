@@ -27,7 +27,13 @@ from privmm.client.residuals import MAX_RESIDUAL_COUNT, compute_residuals
 from privmm.client.threads import SIGNAL_CHECK_PERIOD_S
 from privmm.client.transport import create_path
 from privmm.errors import ClusterUnavailableError
-from privmm.protocol.api import UPLOAD_LIFETIME_S, UploadRequest, check_matrix_size, check_name
+from privmm.protocol.api import (
+    TEMPORARY_PARAMETER,
+    UPLOAD_LIFETIME_S,
+    UploadRequest,
+    check_matrix_size,
+    check_name,
+)
 from privmm.tolerance import Floats
 
 MAX_BLOCK_BYTES = 256 << 20
@@ -99,8 +105,10 @@ class Upload(ChunkSender):
         name: str | None,
         overwrite: bool,
         prefers_local: bool = False,
+        is_temporary: bool = False,
     ) -> None:
         super().__init__(connection, "", value_bits, prefers_local)
+        self._commit_query = {TEMPORARY_PARAMETER: is_temporary or None}
         self._request = UploadRequest(None if name is None else check_name("name", name), overwrite)
         self._is_committed = False
 
@@ -138,7 +146,8 @@ class Upload(ChunkSender):
             column_labels=None if labels.refusals.ambiguous_features else compute_digest(labels.column_names),
             **fields,
         )
-        matrix = self._connection.request("POST", create_path("uploads", self.id, "commit"), Matrix, request)
+        path = create_path("uploads", self.id, "commit")
+        matrix = self._connection.request("POST", path, Matrix, request, self._commit_query)
         self._is_committed = True
         return matrix
 
@@ -206,13 +215,14 @@ def upload_source(
     public: bool = False,
     ttl_s: float | None = None,
     prefers_local: bool = False,
+    is_temporary: bool = False,
     check_source: Callable[[], None] = lambda: None,
 ) -> Matrix:
     """`check_source` is called after the last read, and prevents the commit if it raises."""
     column_count = source.column_count
     # Refuse an oversized matrix before its upload is opened.
     choose_chunk_shape(source.row_count, column_count, source.value_bits, MAX_BLOCK_BYTES)
-    with Upload(connection, source.value_bits, name, overwrite, prefers_local) as upload:
+    with Upload(connection, source.value_bits, name, overwrite, prefers_local, is_temporary) as upload:
         row_count, first_blocks = 0, []
         for block in upload.send_blocks(source):
             row_count += len(block)

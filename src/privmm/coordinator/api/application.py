@@ -21,7 +21,6 @@ from privmm.coordinator.api import (
     streams,
     submission,
 )
-from privmm.coordinator.api.checkpoint_barrier import CheckpointBarrier
 from privmm.coordinator.api.housekeeping import run_housekeeping
 from privmm.coordinator.api.job_lookup import JobLookup
 from privmm.coordinator.api.monitoring import batches, metrics, overview, products
@@ -33,7 +32,7 @@ from privmm.errors import ClusterUnavailableError, InvalidInputError, PrivmmErro
 from privmm.metadata.records import Record, RevocationRecord
 from privmm.metadata.transactions import ConflictError
 from privmm.protocol.access_versions import ACCESS_VERSION_HEADER
-from privmm.protocol.api import MAX_REQUEST_BYTES
+from privmm.protocol.api import MAX_REQUEST_BYTES, TEMPORARY_PARAMETER
 from privmm.protocol.authorization import DATA_PATH_PATTERN, IDENTITY_KEY, AccessGuard, RequiredRole
 from privmm.runtime import start_tasks
 
@@ -78,7 +77,6 @@ async def get_openapi_description(call: Call) -> dict[str, Any]:
 
 def create_api_application(context: Context) -> web.Application:
     api, event_log = ApiState(context), EventLog(context.catalog, context.config.name)
-    barrier = CheckpointBarrier(context)
 
     @web.middleware
     async def translate_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -107,8 +105,8 @@ def create_api_application(context: Context) -> web.Application:
     @web.middleware
     async def wait_for_checkpoints(request: web.Request, handler: Handler) -> web.StreamResponse:
         response = await handler(request)
-        if DATA_PATH_PATTERN.match(request.path):
-            await barrier.wait_for_checkpoints()
+        if DATA_PATH_PATTERN.match(request.path) and TEMPORARY_PARAMETER not in request.query:
+            await api.barrier.wait_for_checkpoints()
         return response
 
     async def run_background_tasks(application: web.Application) -> AsyncIterator[None]:

@@ -16,6 +16,9 @@ from privmm.coordinator.context import Context
 from privmm.errors import PrivmmError
 from privmm.metadata.records import CoordinatorRecord, JobRecord, MatrixRecord, Record
 
+_SPARE_DELAY_S = 0.025
+"""All holders but one suffice, so that one is asked only if another takes this long."""
+
 
 class CheckpointBarrier:
     def __init__(self, context: Context) -> None:
@@ -36,8 +39,13 @@ class CheckpointBarrier:
     async def _request_checkpoints(self, revision: int) -> None:
         context, loop = self._context, asyncio.get_running_loop()
         names = set(get_chunk_index(context.catalog).chunk_ids_by_holder)
+        spare_names = sorted(names - {context.config.name})[: context.chunks.copy_count - 1]
 
         async def request_checkpoint(name: str) -> None:
+            if name in spare_names:
+                await asyncio.sleep(_SPARE_DELAY_S)
+                if len(names) < context.chunks.copy_count:
+                    return
             with contextlib.suppress(PrivmmError, OSError, aiohttp.ClientError):
                 if name == context.config.name:
                     await context.save_checkpoint(revision)

@@ -1,5 +1,6 @@
 """Status, results, cancellation and deletion of jobs."""
 
+import asyncio
 import contextlib
 from collections.abc import Iterable, Sequence
 
@@ -177,7 +178,11 @@ async def wait_for_jobs(call: Call, body: WaitRequest) -> ManifestWaitReply:
         and job_records.get_product_size(job) <= _MAX_SMALL_PRODUCT_BYTES
         for job in finished
     )
-    manifest = await create_result_manifest(call, finished[0]) if has_manifest else None
+    manifest = None
+    if has_manifest:  # The reply waits for the checkpoints anyway, so they overlap the audit record's write.
+        manifest, _ = await asyncio.gather(
+            create_result_manifest(call, finished[0]), call.api.barrier.wait_for_checkpoints()
+        )
     return ManifestWaitReply(await call.project_records(finished, JobInfo), deleted_run_ids, manifest)
 
 

@@ -251,6 +251,7 @@ async def list_copies(call: Call, body: CopyQuery) -> dict[str, int]:
     try:
         if body.checkpoint_revision and call.is_from_coordinator:
             await call.api.context.save_checkpoint(body.checkpoint_revision)
+            return {}
         return await list_local_copies(call.api.context.chunks, body)
     except OSError as error:
         raise ClusterUnavailableError(

@@ -15,6 +15,7 @@ from aiohttp import web
 
 from privmm.chunks.concurrency import FrameLimiter
 from privmm.chunks.copies import COPIES_PATH
+from privmm.coordinator.api.checkpoint_barrier import CheckpointBarrier
 from privmm.coordinator.api.job_lookup import JobLookup
 from privmm.coordinator.api.monitoring.workload import WorkloadMeter
 from privmm.coordinator.context import Context
@@ -62,6 +63,7 @@ class ApiState:
         self.context = context
         self.catalog = context.catalog
         self.jobs = JobLookup(context.catalog)
+        self.barrier = CheckpointBarrier(context)
         self.workload = WorkloadMeter(context.catalog, context.get_telemetry)
         self.access_state = AccessStateWriter(context.config, context.catalog)
         self.access_versions = VersionChecker(context.config, context.catalog)
