@@ -17,6 +17,7 @@ from typing import Any, cast
 
 from OpenSSL import SSL
 
+from privmm.protocol.read_poller import ReadPoller
 from privmm.protocol.tls_connection import TlsConnection
 
 CLOSE_TIMEOUT_S = 30.0
@@ -63,6 +64,7 @@ class TlsTransport(asyncio.Transport):
     ) -> None:
         super().__init__(extra)
         self._loop = asyncio.get_running_loop()
+        self._poller: asyncio.AbstractEventLoop | ReadPoller = self._loop
         self._socket, self._descriptor, self._tls = connected, connected.fileno(), tls
         self._protocol = protocol
         self._backlog = collections.deque[Buffer]()
@@ -77,6 +79,12 @@ class TlsTransport(asyncio.Transport):
 
     def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
         self._protocol = protocol
+
+    def set_read_poller(self, poller: ReadPoller) -> None:
+        if self._is_reading:
+            self._poller.remove_reader(self._descriptor)
+            poller.add_reader(self._descriptor, self._handle_readable)
+        self._poller = poller
 
     @property
     def is_closed(self) -> bool:
@@ -113,12 +121,12 @@ class TlsTransport(asyncio.Transport):
     def pause_reading(self) -> None:
         if self.is_reading():
             self._is_reading = False
-            self._loop.remove_reader(self._descriptor)
+            self._poller.remove_reader(self._descriptor)
 
     def resume_reading(self) -> None:
         if not self._is_reading and not self._is_closing:
             self._is_reading = True
-            self._loop.add_reader(self._descriptor, self._handle_readable)
+            self._poller.add_reader(self._descriptor, self._handle_readable)
             self._schedule_read()
 
     def get_write_buffer_size(self) -> int:
@@ -258,7 +266,7 @@ class TlsTransport(asyncio.Transport):
         self._backlog_bytes = 0
         for timer in filter(None, (self._close_timer, self._expiry_timer)):
             timer.cancel()
-        self._loop.remove_reader(self._descriptor)
+        self._poller.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._socket.close()
         self._loop.call_soon(self._protocol.connection_lost, error)

@@ -133,10 +133,15 @@ class PieceReceiverState:
         if self._is_backlogged(cell_id) != (cell_id in self._backlogged_ids):
             self._get_verdicts(cell_id)
 
-    def _get_verdicts(self, cell_id: int) -> _Verdicts:
+    def is_long_collection(self, cell_id: int) -> bool:
         collected = self.collections.cells.get(cell_id)
-        is_large = collected and collected.pieces.piece_size_bytes >= _LARGE_PIECE_BYTES
-        if (delay_s := _LONG_REPORT_DELAY_S if is_large else _REPORT_DELAY_S) < self._report_delay_s:
+        return bool(
+            collected and collected.collectors and collected.pieces.piece_size_bytes >= _LARGE_PIECE_BYTES
+        )
+
+    def _get_verdicts(self, cell_id: int) -> _Verdicts:
+        delay_s = _LONG_REPORT_DELAY_S if self.is_long_collection(cell_id) else _REPORT_DELAY_S
+        if delay_s < self._report_delay_s:
             self._report_delay_s = delay_s
             self._actions.call_later(delay_s, self._report_verdicts)
         return self._verdicts.setdefault(cell_id, _Verdicts())

@@ -5,6 +5,7 @@ import functools
 import logging
 import socket
 import time
+from typing import cast
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -43,8 +44,10 @@ from privmm.protocol.connection import encode_frame
 from privmm.protocol.counters import Counters
 from privmm.protocol.identity import create_transport_context
 from privmm.protocol.peer_messages import LeaseRequest
+from privmm.protocol.read_poller import ReadPoller
 from privmm.protocol.specs import Run
 from privmm.protocol.tls_sockets import serve_tls
+from privmm.protocol.tls_transport import TlsTransport
 from privmm.runtime import run_until_stopped, wait_for_event
 from privmm.scheduling import events
 
@@ -64,7 +67,7 @@ class Shard:
         self._totals = Counters()
         self._chunks = ChunkReplicator(config)
         self._sessions = SessionTable(self, worker_messages.DataReport)
-        self._directory = PeerDirectory()
+        self._directory, self._read_poller = PeerDirectory(), ReadPoller(self._has_only_long_transfers)
         self._operands = OperandStore(self._main.send_message)
         self._segments = SegmentStore(self._chunks, self._operands, config.shard_memory_bytes)
         self._verifiers = VerifierBuilder(
@@ -191,6 +194,7 @@ class Shard:
     # Events from sessions.
 
     def add_session(self, session: WorkerSession) -> None:
+        cast(TlsTransport, session.transport).set_read_poller(self._read_poller)
         session.on_writable = functools.partial(self._resume_session, session)
         if session.peer_endpoint:
             source_host = session.transport.get_extra_info("peername")[0]
@@ -198,6 +202,15 @@ class Shard:
         session.send_message(self._peers)
         self._link.send_event(messages.LinkChanged(session.key, True))
         self._is_report_due.set()
+
+    def _has_only_long_transfers(self) -> bool:
+        """Whether the shard deals or collects, and has no cell or link probe that a delay would slow."""
+        receiver, dealings = self._piece_receiver.state, self._distributor.state.dealing_state.dealings
+        return (
+            bool(receiver.cells or dealings)
+            and all(map(receiver.is_long_collection, receiver.cells))
+            and not any(session.on_echo for session in self._sessions.active.values())
+        )
 
     def _resume_session(self, session: WorkerSession) -> None:
         self._distributor.state.resume_session(session)

@@ -3,12 +3,14 @@
 import asyncio
 import logging
 import random
-from typing import Protocol
+from typing import Protocol, cast
 
 from privmm.errors import PrivmmError
 from privmm.protocol.commands import Message
 from privmm.protocol.connection import PeerError
 from privmm.protocol.peer_messages import Peer
+from privmm.protocol.read_poller import ReadPoller
+from privmm.protocol.tls_transport import TlsTransport
 from privmm.scheduling.message_budget import MessageBudget
 from privmm.worker.peers.connection import PeerConnection
 
@@ -20,6 +22,8 @@ _logger = logging.getLogger(__name__)
 
 
 class LinkListener(Protocol):
+    read_poller: ReadPoller
+
     async def connect_to_peer(self, link: "PeerLink") -> None:
         """Return once `link` has a connection, or raise OSError or PrivmmError."""
 
@@ -82,6 +86,7 @@ class PeerLink:
         if self._source or len(self._connections) == MAX_CONNECTION_COUNT:
             self.reset()  # The peer has given up on them.
         self._connections.append(connection)
+        cast(TlsTransport, connection.transport).set_read_poller(self._listener.read_poller)
         if self._connect_task and self._connect_task is not asyncio.current_task():
             self._connect_task.cancel()  # A TLS 1.3 client finishes first, so the peer has not used it.
         frames, self._queued_frames, self._connect_task = self._queued_frames, [], None

@@ -14,6 +14,7 @@ from privmm.protocol.commands import Message
 from privmm.protocol.identity import load_identity
 from privmm.protocol.peer_identity import PeerCredential, read_peer
 from privmm.protocol.peer_messages import Peer, PeerEndpoint
+from privmm.protocol.read_poller import ReadPoller
 from privmm.protocol.tls_connection import TlsConnection
 from privmm.protocol.tls_sockets import accept_tls_connections, connect_to_any, start_transport
 from privmm.scheduling.message_budget import MessageBudget
@@ -28,6 +29,8 @@ from privmm.worker.peers.router import RoleRouter
 CONNECT_TIMEOUT_S = 20.0
 LISTING_TIMEOUT_S = 5.0
 """A peer may get its directory first. Its connection then waits, unread, until this worker lists it."""
+_LARGE_PAYLOAD_BYTES, _COALESCING_S = 48 << 10, 1.0
+"""After such a payload of a role, reads from peers are coalesced for this long."""
 _CONNECT_INTERVAL_S = 0.002
 """Between the starts of handshakes, so that hundreds of them do not stall the event loop."""
 
@@ -57,6 +60,8 @@ class WorkerNetwork(RoleRouter):
         """By name, since a worker may announce any number of certificates."""
         self._connect_lock = asyncio.Lock()
         self._executor = ThreadPoolExecutor(1)
+        self._coalescing_until = 0.0
+        self.read_poller = ReadPoller(lambda: self._loop.time() < self._coalescing_until)
 
     @contextlib.asynccontextmanager
     async def serve(self) -> AsyncIterator[None]:
@@ -165,3 +170,5 @@ class WorkerNetwork(RoleRouter):
     def _count_payload(self, payload: memoryview | None, is_sent: bool = False) -> None:
         if payload is not None:
             self._traffic_cost.add_payload(payload.nbytes, is_sent)
+            if payload.nbytes >= _LARGE_PAYLOAD_BYTES:
+                self._coalescing_until = self._loop.time() + _COALESCING_S
