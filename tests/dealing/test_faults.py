@@ -510,6 +510,19 @@ def test_a_slow_dealer_that_is_needed_to_locate_the_liars_is_awaited():
     assert not has_stopped_dealing(mesh)
 
 
+def test_a_dealer_requests_no_lease_until_it_has_all_tiles():
+    """Hundreds of dealers would renew theirs throughout a dealing that fills for half a minute."""
+    mesh = Mesh()
+    mesh.directory.renew_lease = renew_lease = Mock(wraps=mesh.directory.renew_lease)
+    dealer = mesh.workers[0]
+    dealer.send_to_shard = send_to_shard = Mock(wraps=dealer.send_to_shard)
+    mesh.order_share()
+    mesh.run_until(lambda: send_to_shard.called)
+    assert len(dealer.list_received(messages.DealerTile)) == mesh.sharing.tile_count > 1
+    mesh.run_until_idle()
+    assert renew_lease.call_count == len(mesh.workers) and not list_direct_workers(mesh)
+
+
 def test_late_leases_are_no_failure_of_the_dealers():
     mesh = Mesh()
     renew_lease = mesh.directory.renew_lease

@@ -52,7 +52,6 @@ class Dealer(PeerRole):
         return [row.copy().data for row in evaluate_subshares(slicing, tiles, points)]
 
     def receive_from_shard(self, shard: str, message: Message, payload: memoryview | None) -> None:
-        self._network.check_lease(shard)
         match message:
             case messages.OpenDealing(dealing_id, slicing, indexes):
                 peers = {peer: index for index in indexes if (peer := self._network.get_peer(shard, index))}
@@ -99,6 +98,8 @@ class Dealer(PeerRole):
         elif dealing.unserved_indexes:
             self._free_bytes -= payload.nbytes
             dealing.tiles.append(payload)
+            if len(dealing.tiles) == len(dealing.slicing.tile_sizes):  # No earlier pull needs the lease.
+                self._network.check_lease(dealing.shard)
             self._serve_pulls(dealing, list(dealing.pulls))
 
     def _clear_dealing(self, dealing: _Dealing) -> None:
