@@ -3,6 +3,7 @@
 import concurrent.futures
 import enum
 import errno
+import ssl
 
 
 class FailureKind(enum.Enum):
@@ -105,8 +106,16 @@ def is_denied_or_absent(error: BaseException) -> bool:
     return is_refused or isinstance(error, FileNotFoundError | PermissionError)
 
 
+def _has_invalid_certificate(error: BaseException) -> bool:
+    """botocore raises its own error while it handles that of TLS, and names no cause."""
+    cause = error.__context__ if type(error).__module__.startswith("botocore.") else error.__cause__
+    return isinstance(error, ssl.SSLCertVerificationError) or bool(cause and _has_invalid_certificate(cause))
+
+
 def is_store_outage(error: BaseException) -> bool:
     """s3fs and each request wrap the errors of botocore, so the whole chain of causes counts."""
+    if _has_invalid_certificate(error):
+        return False
     if type(error).__module__.startswith("botocore."):
         response = getattr(error, "response", None) or {}
         status = response.get("ResponseMetadata", {}).get("HTTPStatusCode")
@@ -123,6 +132,8 @@ def classify_error(error: BaseException) -> FailureKind:
         return FailureKind.INTERRUPTED
     if isinstance(error, concurrent.futures.CancelledError):
         return FailureKind.CANCELLED
+    if _has_invalid_certificate(error):
+        return FailureKind.UNREADABLE
     if is_store_outage(error):
         return FailureKind.STORAGE_UNAVAILABLE
     packages = {type(item).__module__.partition(".")[0] for item in (error, error.__cause__)}

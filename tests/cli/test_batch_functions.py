@@ -4,6 +4,7 @@ import gc
 import itertools
 import threading
 from contextlib import suppress
+from functools import partial
 
 import netCDF4
 import numpy as np
@@ -12,6 +13,7 @@ import pyarrow as pa
 import pytest
 
 from privmm.client.batch import reporting
+from privmm.client.batch.inputs import Input, load_streams
 from privmm.client.formats.netcdf_variables import exclude_netcdf4
 from privmm.client.scoring.links import NOT_LOGISTIC_INDEX_NAME
 from tests.waiting import wait_until
@@ -208,3 +210,44 @@ def test_function_may_run_a_batch_of_its_own(client):
 
     assert client.run_batch({"a": score_first_stage}, {"m": [[5]]}, "scores").failures == {}
     assert np.load("scores/a__m.npy").item() == 15
+
+
+@pytest.mark.parametrize("callback_name", ["consumer", "progress"])
+def test_every_stream_is_read_before_a_callback_runs(client, callback_name):
+    events = []
+
+    def load_array():
+        return pd.DataFrame({"x": [1]})
+
+    def create_function():
+        def run_query():
+            return Connection(lambda: events.append("read")).run_query()
+
+        run_query.privmm_version = "1"
+        return run_query
+
+    cohorts = {"a": load_array} | {f"c{index}": create_function() for index in range(8)}
+    options = {callback_name: lambda *arguments: events.append("callback")}
+    output = None if callback_name == "consumer" else "scores"
+    assert client.run_batch(cohorts, {"m": [[2]]}, output, window=1, **options).failures == {}
+    assert events.index("callback") == events.count("read") == 24
+
+
+def test_search_for_streams_calls_one_of_the_functions_with_the_same_code():
+    indexes = []
+
+    def load_array(index):
+        indexes.append(index)
+        return [[index]]
+
+    load_streams(Input(str(index), partial(load_array, index), "features", {}) for index in range(3))
+    assert indexes == [0]
+
+
+def test_transient_error_of_a_stream_is_retryable(client):
+    class UnreachableRelation:
+        def __arrow_c_stream__(self, requested_schema=None):
+            raise ConnectionError("planted failure")
+
+    summary = client.run_batch({"a": UnreachableRelation()}, {"m": [[2]]}, "scores")
+    assert "planted failure" in summary.failures["a__m.npy"] and summary.is_retryable

@@ -344,3 +344,61 @@ def test_infinity_is_not_blamed_on_another_decimal(client, tmp_path):
     (path := tmp_path / "a.csv").write_text("patient_id,smoker,age\np1,0.5,21.25\np2,Inf,30.25\n")
     with pytest.raises(InvalidInputError, match="not finite"):
         client.multiply(path, MODEL[["smoker", "age"]], as_float=True)
+
+
+def test_bare_model_lists_no_code_of_a_stored_long_table(client, tmp_path):
+    cohorts = {"a": client.upload(create_cells(["E119", "e119"]), **LONG)}
+    models = {"bare": np.ones((2, 1), int), "m": pd.Series({"E119": 10})}
+    assert (
+        "'e119'" in client.run_batch(cohorts, models, tmp_path, missing_weights="zero").failures["a__m.npy"]
+    )
+
+
+@pytest.mark.parametrize("options", [{}, {"column_names": False}], ids=str)
+def test_bare_model_uses_no_code_of_a_long_table(client, tmp_path, options):
+    (path := tmp_path / "a.csv").write_text("patient_id;code;value\np1;age;3,250\np1;note;250.1\n")
+    models = {"bare": np.ones((2, 1), int), "m": MODEL[["age"]]}
+    options = {"features_options": LONG | options, "missing_weights": "zero", "as_float": True}
+    failures = client.run_batch({"a": path}, models, tmp_path / "scores", **options).failures
+    assert failures.keys() == {"a__bare.npy", "a__m.npy"}
+    path.write_text("patient_id,code,value\np1,age,3\np1,note,250\n")
+    assert "a__bare.npy" in client.run_batch({"a": path}, models, tmp_path / "scores", **options).failures
+
+
+@pytest.mark.parametrize("is_reversed", [False, True], ids=["features", "weights"])
+@pytest.mark.parametrize(
+    ("numbers", "codes"),
+    [
+        (["8.45", "250.10"], ["008.45", "250.10"]),
+        (["38.9", "250.10"], ["038.9", "250.10"]),
+        (["38.90", "250.10"], ["038.9", "250.10"]),
+        (["401.90", "250.10"], ["401.9", "250.10"]),
+        (["486.00", "250.01"], ["486", "250.01"]),
+        (["401.90", "250.01", "age"], ["401.9", "250.01", "age"]),
+        (["250.1", "008.45"], ["250.10", "008.45"]),
+    ],
+    ids=str,
+)
+def test_code_that_a_column_of_numbers_has_reformatted_is_refused(client, numbers, codes, is_reversed):
+    names, row_ids = (codes, numbers) if is_reversed else (numbers, codes)
+    with pytest.raises(InvalidInputError, match=f"have '{names[0]}' where the weights have '{row_ids[0]}'"):
+        client.multiply(pd.DataFrame(1, ["p"], names), pd.Series(1, row_ids), **BOTH)
+
+
+@pytest.mark.parametrize(
+    ("codes", "row_ids"),
+    [
+        (["250.1", "250.10"], ["250.1"]),
+        (["250.1", "250.10"], ["250.10"]),
+        (["250.1", "250.10"], ["250.1", "250.10"]),
+        (["250.1"], ["250.1", "250.10"]),
+        (["250.1", "250.00"], ["250.10", "401.9"]),
+    ],
+    ids=str,
+)
+def test_codes_that_differ_in_a_kept_trailing_zero_are_distinct(client, codes, row_ids):
+    cells = pd.DataFrame({"patient_id": "p", "code": ["age", *codes], "value": 1})
+    model = pd.Series(1, ["age", "272.40", *row_ids])
+    assert client.multiply(cells, model, features_options=LONG, **BOTH).item() == 1 + len(
+        {*codes} & {*row_ids}
+    )

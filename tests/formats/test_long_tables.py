@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from privmm.client.formats import long_tables, spools, tables
+from privmm.client.formats.text import reader
 from privmm.errors import InvalidInputError
 from tests.formats.reading import read_matrix
 
@@ -213,3 +214,53 @@ def test_ids_whose_type_changes_between_batches_are_refused(monkeypatch):
     monkeypatch.setattr(tables, "_MAX_BATCH_ROW_COUNT", 2)
     with pytest.raises(InvalidInputError, match="mixes types in 'patient'"):
         read_matrix(CELLS.assign(patient=[5, 6, "005"]), **LONG)
+
+
+@pytest.mark.parametrize("index", [0, 3], ids=["header", "footer"])
+@pytest.mark.parametrize(
+    "row",
+    [
+        ("-------", "----", "-----"),
+        ("Patient ID", "Lab code", "Result"),
+        ("# Exported 2024-05-01", "site A", "v2"),
+        ("Rows", "all", "3"),
+    ],
+    ids=lambda row: row[0],
+)
+def test_row_that_shares_nothing_with_the_others_is_refused(store_cells, monkeypatch, row, index):
+    monkeypatch.setattr(long_tables, "_RUN_CELL_COUNT", 1)
+    rows = [("1001", "b", "3"), ("1001", "c", "7"), ("1002", "b", "4")]
+    rows.insert(index, row)
+    cells = pd.DataFrame(rows, columns=CELLS.columns).assign(value=1)
+    with pytest.raises(InvalidInputError, match=f"'{row[0]}'.*further header.*raw_values=True"):
+        read_matrix(store_cells(cells), used_columns={"b"}, **LONG)
+    assert row[0] in read_matrix(store_cells(cells), raw_values=True, **LONG)[1].row_ids
+
+
+def test_second_header_of_every_part_is_refused(tmp_path):
+    for index in range(2):
+        (tmp_path / f"part-{index}.csv").write_text(f"patient,code,value\n---,---,---\n{index},b,1\n")
+    with pytest.raises(InvalidInputError, match=r"'---'.*further header"):
+        read_matrix(tmp_path, used_columns={"b"}, **LONG)
+
+
+@pytest.mark.parametrize(
+    "rows", [[("7", "rare")], [("TMP-1", "b")], [("TMP-1", "rare"), ("TMP-1", "rarer")]], ids=str
+)
+def test_patient_may_have_a_rare_code_or_an_unusual_id(store_cells, rows):
+    cells = pd.DataFrame([("1", "b"), ("2", "b"), *rows], columns=["patient", "code"]).assign(value=1)
+    assert len(read_matrix(store_cells(cells), used_columns={"b"}, **LONG)[0]) == 3
+
+
+@pytest.mark.parametrize("note", ["250.1", "120,800"])
+def test_first_used_values_decide_the_decimal_mark_at_any_line(tmp_path, monkeypatch, note):
+    monkeypatch.setattr(reader, "_SEGMENT_LENGTH", 500)
+    rows = [f"{i};{code};{value}" for code, value in (("a", note), ("b", "3,25")) for i in range(400)]
+    (path := tmp_path / "a.csv").write_text("\n".join(["patient;code;value", *rows, "400;b;\n"]))
+    options = {"used_columns": {"b"}, "fractional_bits": 2, "fill_missing": 0.5}
+    assert read_matrix(path, **options, **LONG)[0] == [[0, 13]] * 400 + [[0, 2]]
+
+
+def test_rare_id_without_digits_may_have_only_unused_codes(store_cells):
+    cells = pd.DataFrame({"patient": ["3fa9", "3fa9", "07c1", "fade"], "code": [*"bcbc"], "value": 1})
+    assert read_matrix(store_cells(cells), used_columns={"b"}, **LONG)[0] == [[1, 0], [1, 0], [0, 0]]

@@ -6,7 +6,7 @@ its place, because that would be a guess: the pair is refused, and ignore_column
 
 import re
 import unicodedata
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Container, Iterable, Sequence
 from decimal import Decimal
 
 from privmm.chunks.labels import Axis
@@ -14,7 +14,7 @@ from privmm.client.formats.names import NULL_SPELLINGS, format_names, remove_inv
 from privmm.errors import FailureKind, InvalidInputError
 
 _FLOAT_PATTERN = re.compile(r"-?[0-9]+\.0|-?[0-9](\.[0-9]+)?e\+[0-9]{1,2}")
-_NUMBER_PATTERN = re.compile(r"(?P<leading>0*)(?P<whole>[0-9]+)(?:(?P<decimals>\.[0-9]+?)(?P<trailing>0*))?")
+_NUMBER_PATTERN = re.compile(r"(0*)([0-9]+)(?:\.([0-9]+))?")
 
 
 def check_unread_names(features: Axis, row_ids: Sequence[str], allows_absent_features: bool = False) -> None:
@@ -36,11 +36,11 @@ def check_absent_names(
     weights: Axis,
     intercept: str | None,
     allows_absent_features: bool,
-    is_listed: Callable[[str], bool],
+    used_columns: Container[str] = (),
 ) -> None:
     """Refuse a name that only one side has, and whose term would be 0, unless it is truly absent.
 
-    `is_listed` accepts the names that any model of the batch lists, so each is a code in its own right.
+    `used_columns` are the names that any model of the batch lists, so each is a code in its own right.
     """
     names, row_ids = features.labels or (), weights.labels or ()
     check_unread_names(features, row_ids, allows_absent_features)
@@ -52,7 +52,9 @@ def check_absent_names(
             kind=FailureKind.DIFFERENT_NAMES,
         )
     # In a long table, some rows may have a null, or another spelling of a name that other rows match.
-    unknown_codes = [name for name in unlisted_names if not is_listed(name)] if features.is_long_table else []
+    unknown_codes = (
+        [name for name in unlisted_names if name not in used_columns] if features.is_long_table else []
+    )
     if null_codes := sorted(NULL_SPELLINGS.intersection(unknown_codes)):
         raise InvalidInputError(
             f"The features have rows with a missing code ({format_names(null_codes)}). Fill it in or remove "
@@ -62,9 +64,9 @@ def check_absent_names(
     pairs = _find_near_names(unlisted_names, absent_ids) or _find_near_names(unknown_codes, id_set)
     if weights.is_long_table and not pairs:
         pairs = _find_near_names(names, absent_ids)
-    pairs += _find_unpadded_names(unlisted_names, absent_ids, names, row_ids)
-    pairs += [pair[::-1] for pair in _find_unpadded_names(absent_ids, unlisted_names, row_ids, names)]
-    if pairs:
+    pairs += _find_reformatted_names(unlisted_names, absent_ids, names)
+    pairs += [pair[::-1] for pair in _find_reformatted_names(absent_ids, unlisted_names, row_ids)]
+    if pairs := list(dict.fromkeys(pairs)):
         raise InvalidInputError(
             f"The features have {format_names([name for name, _ in pairs])} where the weights have "
             f"{format_names([row_id for _, row_id in pairs])}. They differ only in white space, letter case, "
@@ -90,35 +92,27 @@ def _find_near_names(names: Collection[str], other_names: Collection[str]) -> li
     return [(name, other) for name in names if (other := others_by_spelling.get(_fold_spelling(name)))]
 
 
-def _match_numbers(names: Collection[str]) -> list[re.Match[str]]:
-    return list(filter(None, map(_NUMBER_PATTERN.fullmatch, names)))
-
-
-def _remove_padding(match: re.Match[str]) -> str:
-    """Return what a column of numbers keeps of a name: 42 of 042, and 250.1 of 250.10."""
-    return _fold_spelling(match["whole"] + (match["decimals"] or ""))
-
-
-def _has_fixed_scale(axis: Collection[str]) -> bool:
-    """Return whether all names are numbers with equally many decimals, as those of a DECIMAL column are."""
-    return len({len(name.partition(".")[2]) for name in axis}) == 1 and len(_match_numbers(axis)) == len(axis)
-
-
-def _find_unpadded_names(
-    names: Collection[str], other_names: Collection[str], axis: Collection[str], other_axis: Collection[str]
+def _find_reformatted_names(
+    names: Collection[str], other_names: Collection[str], all_names: Iterable[str]
 ) -> list[tuple[str, str]]:
-    """Pair each of `names` with one of `other_names` that has further zeros, and is otherwise the same.
+    """Pair each of `names` with one of `other_names` that a column of numbers would have written so.
 
-    If any name of `axis`, which has all of `names`, has such a zero, no column of numbers has lost that kind.
+    `all_names`, the whole axis of `names`, shows which such column is possible. Any of them drops leading
+    zeros. A float also drops trailing ones, whereas DECIMAL pads every number to one scale.
     """
-    padded = [match for match in _match_numbers(sorted(other_names)) if match["leading"] or match["trailing"]]
-    if not (names and padded):
+    if not (names and other_names):
         return []
-    numbers = _match_numbers(axis)
-    kinds = {kind for kind in ("leading", "trailing") if not any(match[kind] for match in numbers)}
-    if _has_fixed_scale(other_axis) and not _has_fixed_scale(axis):  # That column has added them.
-        kinds.add("trailing")
-    others = {_remove_padding(match): match[0] for match in padded if any(map(match.group, kinds))}
-    keys = {name: _fold_spelling(name) for name in names}
-    keys |= {match[0]: _remove_padding(match) for match in _match_numbers(names)}
-    return [(name, others[key]) for name, key in sorted(keys.items()) if key in others]
+    numbers = [match.groups("") for match in map(_NUMBER_PATTERN.fullmatch, all_names) if match]
+    has_leading_zeros = any(zeros for zeros, _, _ in numbers)
+    has_trailing_zeros = any(fraction[1:].endswith("0") for _, _, fraction in numbers)
+    scales = {len(fraction) for _, _, fraction in numbers}
+    scale = min(scales) if len(scales) == 1 < len(numbers) else 0
+    others_by_spelling = {}
+    for match in filter(None, map(_NUMBER_PATTERN.fullmatch, sorted(other_names))):
+        zeros, digits, fraction = match.groups("")
+        fraction = fraction.ljust(scale, "0") if has_trailing_zeros else fraction.rstrip("0")
+        spelling = f"{zeros * has_leading_zeros}{digits}.{fraction}".removesuffix(".")
+        others_by_spelling[_fold_spelling(spelling)] = match[0]
+    return [
+        (name, other) for name in sorted(names) if (other := others_by_spelling.get(_fold_spelling(name)))
+    ]

@@ -24,7 +24,7 @@ class OrderChecker:
     def check_pair(self, features: Factor, weights: Factor) -> None:
         columns, rows = self._get_axis(features), self._get_axis(weights)
         lists_only_intercept = rows.labels == () and self._plan.scoring.missing_weights
-        is_by_name = check_labels(columns, rows, self._plan.scoring, features.is_listed)
+        is_by_name = check_labels(columns, rows, self._plan.scoring, features.used_columns)
         # Writing the output would raise this too, but only after the product is computed.
         refusal = features.refusals.undeclared_rows or weights.refusals.undeclared_columns
         if refusal and self._plan.output_directory and self._plan.options.format != "npy":

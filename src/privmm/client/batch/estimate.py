@@ -263,6 +263,7 @@ def estimate_batch(plan: BatchPlan, client: CoreClient) -> BatchEstimate:
         missing_count=len(products),
         skipped_count=len(plan.products) - len(products),
         failures=dict(plan.input_failures),
+        is_retryable=bool(plan.input_failures) and plan.are_input_failures_transient,
     )
     context = BatchContext(client, plan, ledger)
     estimator, refusals = _Estimator(context, estimate), context.find_refusals(products)

@@ -2,12 +2,13 @@
 
 import contextlib
 import hashlib
+import inspect
 import math
 import os
 import re
 import secrets
-from collections.abc import Collection, Mapping
-from functools import cached_property
+from collections.abc import Collection, Iterable, Mapping
+from functools import cached_property, partial
 from typing import Any
 
 from privmm.chunks.format import get_item_size
@@ -31,7 +32,7 @@ from privmm.client.formats.source import ReadError, translate_read_errors
 from privmm.client.formats.streams import is_stream
 from privmm.client.formats.suffixes import TEXT_SUFFIXES, get_suffix
 from privmm.client.scoring.factors import Factor
-from privmm.errors import FailureKind, InvalidInputError
+from privmm.errors import FailureKind, InvalidInputError, classify_error
 from privmm.protocol.api import MatrixSizeError
 
 _NON_DATA_PATTERN = re.compile(
@@ -43,7 +44,7 @@ _MAX_COUNTED_ENTRY_COUNT = 1 << 22
 """A table that does not state its row count is read this far to count its rows. A longer one has no size."""
 _MAX_UNCHECKED_BYTES = 1 << 30
 """A larger input is hashed only if its shape is within the limits."""
-_READER_VERSION = 6
+_READER_VERSION = 7
 """Part of every key. Increment it when a release reads or scores an unchanged input differently, so that the
 outputs, spools, jobs and matrices of earlier releases are not used."""
 
@@ -277,6 +278,23 @@ class FileInput(Input):
         return {str(status.location)[start:]: status for status in statuses}
 
 
+def load_streams(inputs: Iterable[Input]) -> None:
+    """Read every stream before a callback runs, whose query on the same connection would end it silently.
+
+    A call may load a whole cohort. So once a function has returned no stream, none with its code is called.
+    """
+    skipped_codes = set()
+    for item in dict.fromkeys(inputs):
+        function = item.source.func if isinstance(item.source, partial) else item.source
+        code = (
+            function.__code__
+            if inspect.isfunction(function) or inspect.ismethod(function)
+            else type(function)
+        )
+        if code not in skipped_codes and not item.load_stream():
+            skipped_codes.add(code)
+
+
 class InputListing:
     """The inputs of one side, sorted by name. Names that have the same object share one Input."""
 
@@ -291,6 +309,7 @@ class InputListing:
         self.inputs: list[tuple[str, Input]] = []
         self.failures: dict[str, str] = {}
         """The cause, for each entry of the directory that may hold data and cannot be scored."""
+        self.are_failures_transient = True
         self.rejected_names: list[str] = []
         """The names of those entries."""
         self.ignored_paths: list[str] = []
@@ -335,11 +354,14 @@ class InputListing:
             raise InvalidInputError(f"the output {directory} is also an input directory: choose another")
         check_directory(directory)
         for location in directory.list_children():
+            is_transient = False
             try:
                 self._add_entry(location, output_directory)
             except OSError as error:
                 self.failures[str(location)] = f"Cannot read it: {error}"
+                is_transient = classify_error(error).is_transient
             if str(location) in self.failures:
+                self.are_failures_transient &= is_transient
                 self.rejected_names.append(get_stem(location) if get_suffix(location) else location.name)
         if self._options.get("long") is not None:
             check_whole_tables(directory, [item.description for _, item in self.inputs])

@@ -11,6 +11,7 @@ from privmm.chunks.manifests import Matrix
 from privmm.client.batch.budget import choose_result_limit, get_free_bytes, get_result_size
 from privmm.client.batch.context import BatchContext
 from privmm.client.batch.delivery import Delivery
+from privmm.client.batch.inputs import load_streams
 from privmm.client.batch.joint_upload import JointMatrices
 from privmm.client.batch.ledger import Ledger, get_name_prefix, open_ledger
 from privmm.client.batch.local_costs import measure_blas_speed
@@ -76,7 +77,7 @@ class _Run:
         self._plan, self._ledger = plan, ledger
         self._lock = threading.Lock()
         self._finished_count = self._mac_count = 0
-        self._are_failures_transient = not plan.input_failures
+        self._are_failures_transient = plan.are_input_failures_transient
         self._summary = BatchSummary(
             batch_id=ledger.batch_id, failures=dict(plan.input_failures), ignored_paths=plan.ignored_paths
         )
@@ -144,6 +145,8 @@ class _Run:
         ):
             own_client._connection.transport.copy_preferences(client._connection.transport)
             blas_speed = executor.submit(measure_blas_speed)
+            if plan.options.consumer or plan.options.progress:
+                load_streams(item for product in self.missing for item in product.inputs)
             self._report_progress("")
             reporter.abort_run = own_client.close
             ledger.abort_unclaimed_writes(self.missing)

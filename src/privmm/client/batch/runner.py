@@ -80,7 +80,6 @@ class BatchRunner:
         self._use_counts: Counter[Input] = Counter()
         """The products of each input that are not yet submitted, with those of the other parts."""
         self._slots: dict[Product, tuple[Slot, Slot]] = {}
-        self._unloaded_inputs: list[Input] = []
         self._submission_lock = threading.Lock()
         self._collections = ThreadPool(MAX_HELD_JOB_COUNT)
         self._downloads = ThreadPool(plan.options.download_count)
@@ -88,7 +87,6 @@ class BatchRunner:
     def run(self, products: Sequence[Product]) -> None:
         adopted_jobs = self._recover_jobs(products)
         self._matrices.recover_matrices(products)
-        self._unloaded_inputs = list(dict.fromkeys(item for product in products for item in product.inputs))
         self._use_counts = self._plan.count_uses([item for item in products if item not in adopted_jobs])
         products_by_features: dict[Input, list[Product]] = {}
         for product in products:
@@ -172,7 +170,6 @@ class BatchRunner:
                 unpacked: list[Product] = []
                 pending = self._store_inputs(unsubmitted, unpacked, turn.has_uploaded.set)
                 previous.has_submitted.wait()
-                self._load_queries(pending)
                 while pending := pending or self._store_unpacked(unpacked):
                     count = self._budget.reserve(map(self._get_cost, pending[:MAX_HELD_JOB_COUNT]))
                     for _, members in itertools.groupby(pending[:count], self._get_result_bits):
@@ -184,14 +181,6 @@ class BatchRunner:
                 turn.end()
             _wait_for_all(collections)
             self._matrices.release_group(index)
-
-    def _load_queries(self, products: Sequence[Product]) -> None:
-        """Load every stream before a consumer runs, since its query on their connection would corrupt one."""
-        has_query = any(item.has_read_query for product in products for item in product.inputs)
-        while self._plan.options.consumer and has_query and self._unloaded_inputs:
-            self._budget.raise_if_aborted()
-            with suppress(InvalidInputError):  # Its upload reports it.
-                self._unloaded_inputs.pop(0).load_source()
 
     def _store_unpacked(self, unpacked: list[Product]) -> list[Product]:
         """One model can have its pack refused, as by a possible overflow. Each then gets a job of its own."""

@@ -17,12 +17,12 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from privmm.chunks.labels import normalize_name
-from privmm.client.formats.columns import is_id_name
 from privmm.client.formats.names import (
     FLOAT_ID_PATTERN,
     TOTAL_ROW_IDS,
     format_ids,
     format_label,
+    format_names,
     may_hold_any_text,
     remove_invisible_characters,
 )
@@ -33,9 +33,6 @@ from privmm.client.formats.values import FloatConverter, IntegerBlock, ValueConv
 from privmm.errors import FailureKind, InvalidInputError
 
 _RUN_CELL_COUNT = 1 << 21
-_MAX_HEADER_COUNT = 3
-"""More IDs without a digit are taken for names."""
-_DIGIT_PATTERN = re.compile(r"\d")
 _INTEGER_PATTERN = re.compile(r"-?[0-9]{1,30}")
 _COLUMN_ROLE = "is a column or a partition key of a long table. To make it a feature, add rows with that code"
 
@@ -77,6 +74,11 @@ class LongTable:
             cache["labels"] = self._collect_labels()
         self._rows, self._codes, self._cell_count = cache["labels"]
         codes, keys = set(map(normalize_name, self._codes)), convert_to_list(options.get("ignore_columns"))
+        self._check_ignored_keys(keys, codes)
+        self._columns = _index_labels(codes.difference(normalize_name(str(key)) for key in keys))
+
+    def _check_ignored_keys(self, keys: list[Any], codes: set[str]) -> None:
+        """A table may lack a listed code, so a key with two readings would be misread without an error."""
         for key in keys:
             if isinstance(key, Integral) and int(key) < len(self._unread_names) and str(key) in codes:
                 raise InvalidInputError(
@@ -89,7 +91,6 @@ class LongTable:
                     f"ignore_columns has the single name {key!r}, which joins codes of {self._description}. "
                     "Give each code on its own: in a list, or by repeating the option."
                 )
-        self._columns = _index_labels(codes.difference(normalize_name(str(key)) for key in keys))
 
     def create_reader(self) -> MatrixReader:
         row_ids, names = list(self._rows), list(self._columns)
@@ -126,7 +127,7 @@ class LongTable:
             return [pc.dictionary_encode(column, "encode") for column in columns], np.concatenate(values)
 
         with ExitStack() as resources:
-            cells = self._open_cells(self._options, resources)
+            cells = self._open_cells({**self._options, "skips_values": unused_codes is None}, resources)
             cells.fill_value = self._options.get("fill_missing")  # type: ignore[assignment]
             cells.find_unused_rows = find_unused_rows if unused_codes is None or unused_codes else None
             blocks = resources.enter_context(closing(cells.read_blocks(converter, _RUN_CELL_COUNT)))
@@ -159,6 +160,7 @@ class LongTable:
     def _collect_labels(self) -> tuple[dict[str, int], set[str], int]:
         """A code may spell a null or a float, as NA and 428.0 do. Its match with the weights decides."""
         row_ids, codes, cell_count = set[str](), set[str](), 0
+        isolated_rows = set[tuple[str, str]]()
         is_any_text = may_hold_any_text(self._label_names[0], self._options)
 
         def format_column(index: int, column: Any, noun: str, allows_null_spellings: bool) -> list[str]:
@@ -170,13 +172,37 @@ class LongTable:
             return format_ids(entries, locate, allows_null_spellings=allows_null_spellings, noun=noun)
 
         for (id_column, code_column), values in self._read_cells(FloatConverter(), None):
-            row_ids.update(format_column(0, id_column, "row ID", is_any_text))
-            codes.update(format_column(1, code_column, "code", True))
+            run_ids = np.array(format_column(0, id_column, "row ID", is_any_text), object)
+            run_codes = np.array(format_column(1, code_column, "code", True), object)
+            id_indexes, code_indexes = _find_isolated_rows(id_column, code_column)
+            isolated_rows.update(zip(run_ids[id_indexes], run_codes[code_indexes], strict=True))
+            row_ids.update(np.delete(run_ids, id_indexes))
+            codes.update(np.delete(run_codes, code_indexes))
             cell_count += len(values)
-        rows = _index_labels(row_ids)
+        isolated_ids = {row_id for row_id, code in isolated_rows if not (row_id in row_ids or code in codes)}
+        rows = _index_labels(row_ids.union(row_id for row_id, _ in isolated_rows))
         if not is_any_text:
             self._check_ids(rows)
-        return rows, codes, cell_count
+            self._check_isolated_ids(isolated_ids, rows)
+        return rows, codes.union(code for _, code in isolated_rows), cell_count
+
+    def _check_isolated_ids(self, isolated_ids: set[str], row_ids: Collection[str]) -> None:
+        """Refuse a row that shares nothing with the others: no ID, no code, and not the format of an ID.
+
+        A second header, a comment or a footer has an unlisted code, so its value is never read.
+        """
+        ids_by_format = {_get_id_format(row_id): row_id for row_id in sorted(isolated_ids)}
+        for row_id in row_ids:
+            if not ids_by_format or (len(ids_by_format) == 1 and len(isolated_ids) == len(row_ids)):
+                return
+            if row_id not in isolated_ids:
+                ids_by_format.pop(_get_id_format(row_id), None)
+        if ids_by_format:
+            raise InvalidInputError(
+                f"The column {self._label_names[0]!r} of {self._description} has "
+                f"{format_names(list(ids_by_format.values()))}, with a format and a code that no other ID "
+                "has. Remove a further header row, a comment or a footer, or set raw_values=True for an ID."
+            )
 
     def _check_ids(self, row_ids: Collection[str]) -> None:
         """Rows are grouped by ID, so a second spelling splits a patient, and a rounded one merges two."""
@@ -210,14 +236,12 @@ class LongTable:
         used_columns = self._columns | dict.fromkeys(self._reader.unused_names, -1)
         indexes_by_code = {code: used_columns.get(normalize_name(code), -1) for code in self._codes}
         unused_codes = [code for code, index in indexes_by_code.items() if index < 0]
-        has_used_cell = np.zeros(len(self._rows), bool)
         for (row_ids, codes), values in self._read_cells(converter, unused_codes):
             try:
-                rows, columns = _find_indexes(row_ids, self._rows), _find_indexes(codes, indexes_by_code)
+                columns = _find_indexes(codes, indexes_by_code)
+                positions = _find_indexes(row_ids, self._rows) * len(self._columns) + columns
             except KeyError:
                 raise error from None
-            positions = rows * len(self._columns) + columns
-            has_used_cell[rows[columns >= 0]] = True
             cell_count += len(values)
             order = np.flatnonzero((positions < block_starts[-1]) & (columns >= 0))
             order = order[np.argsort(positions[order])]
@@ -226,22 +250,6 @@ class LongTable:
             yield _Run(spool.store_array(positions), spool.store_array(values[order]), offsets)
         if cell_count != self._cell_count:
             raise error
-        if not (has_used_cell.all() or may_hold_any_text(self._label_names[0], self._options)):
-            self._check_unused_ids(list(itertools.compress(self._rows, ~has_used_cell)))
-
-    def _check_unused_ids(self, row_ids: Sequence[str]) -> None:
-        """Refuse a header among `row_ids`, which have no used code. So no value of theirs refuses them."""
-        words = list(
-            itertools.islice(itertools.filterfalse(_DIGIT_PATTERN.search, self._rows), _MAX_HEADER_COUNT + 1)
-        )
-        are_words_rare = len(words) <= min(_MAX_HEADER_COUNT, len(self._rows) // 2)
-        for row_id in itertools.filterfalse(_DIGIT_PATTERN.search, row_ids):
-            if are_words_rare or is_id_name(row_id) or not any(map(str.isalpha, row_id)):
-                raise InvalidInputError(
-                    f"The column {self._label_names[0]!r} of {self._description} has {row_id!r}, which is "
-                    "unlike the other IDs and has no used code. Remove a summary or a further header row, "
-                    "or set raw_values=True if each text is an ID of its own."
-                )
 
     def _read_blocks(self, converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         row_count = min(len(self._rows), self._reader.sample_row_count or len(self._rows))
@@ -268,6 +276,26 @@ class LongTable:
                 f"{self._description} has several rows for {self._label_names[0]} {list(self._rows)[row]!r} "
                 f"and {self._label_names[1]} {list(self._columns)[column]!r}. Aggregate them, or keep one."
             )
+
+
+def _find_isolated_rows(row_ids: Any, codes: Any) -> tuple[NDArray[Any], NDArray[Any]]:
+    """Return the dictionary indexes of rows whose ID has no other code, and whose code has no other ID."""
+
+    def has_one_partner(indexes: NDArray[Any], other_indexes: NDArray[Any]) -> NDArray[np.bool_]:
+        partners = np.empty(indexes.max() + 1, other_indexes.dtype)
+        partners[indexes] = other_indexes
+        is_single = np.ones(len(partners), bool)
+        is_single[indexes[partners[indexes] != other_indexes]] = False
+        return np.asarray(is_single[indexes])
+
+    id_indexes, code_indexes = row_ids.indices.to_numpy(), codes.indices.to_numpy()
+    is_isolated = has_one_partner(id_indexes, code_indexes) & has_one_partner(code_indexes, id_indexes)
+    return id_indexes[is_isolated], code_indexes[is_isolated]
+
+
+def _get_id_format(row_id: str) -> frozenset[str]:
+    """Return the characters of `row_id`, with 0 for any digit and a for any letter."""
+    return frozenset("0" if item.isdigit() else "a" if item.isalpha() else item for item in row_id.strip())
 
 
 def _find_indexes(column: Any, indexes: dict[str, int]) -> NDArray[np.int64]:

@@ -33,10 +33,9 @@ class SpooledStream:
         self.description = f"The {type(source).__name__}"
         is_dataset = hasattr(type(source), "files")  # It reads the keys in their paths only on request.
         self.directory_path = posixpath.dirname(next(iter(source.files), "")) if is_dataset else ""
-        self.may_use_connection = hasattr(type(source), "__arrow_c_stream__")
         self._source = source
         self._batches: list[SpooledArray] = []
-        self._error: str | None = None
+        self._error: InvalidInputError | None = None
         self.num_rows = 0
 
     def load(self) -> Self:
@@ -44,15 +43,15 @@ class SpooledStream:
             source, self._source = self._source, None
             if source is not None:
                 # Whatever ends this read, a later one must not take the remaining batches for all.
-                self._error = f"The read of {self.description} was interrupted."
+                self._error = ReadError(f"The read of {self.description} was interrupted.")
                 try:
                     with translate_read_errors(self.description):
                         self._copy_batches(source)
                     self._error = None
                 except InvalidInputError as error:
-                    self._error = str(error)
+                    self._error = ReadError(str(error), kind=error.kind if error.kind.is_transient else None)
             if self._error:
-                raise ReadError(self._error)
+                raise ReadError(str(self._error), kind=self._error.kind)
         return self
 
     def to_batches(self) -> Iterator[Any]:

@@ -43,8 +43,6 @@ class Factor:
         self.has_as_float = False
         self.used_columns: Container[str] | None = None
         self.listed_columns: Container[str] | None = None
-        self.is_listed: Callable[[str], bool] = lambda name: False
-        """With `used_columns`: returns whether any model of the call has this row ID."""
         self.memory_budget: MemoryBudget | None = None
         self.source_lock = threading.RLock()
         """Held while a function runs or a stream is read. The inputs of a call share one."""
@@ -63,6 +61,7 @@ class Factor:
         self._cache: dict[str, Any] = {}
         """Shared with the copies of this object, and with its readers."""
         self._column_count = 0
+        self._float_error: InvalidInputError | None = None
         self._first_observations: dict[str, object] = {}
 
     @property
@@ -106,11 +105,6 @@ class Factor:
             with self._lock_source() if callable(self.source) else contextlib.nullcontext():
                 sources.clear()
 
-    @property
-    def has_read_query(self) -> bool:
-        """Whether the source has turned out to be a stream that a database's connection may serve."""
-        return "stream" in self._cache and bool(self._cache["stream"].may_use_connection)
-
     def load_source(self) -> Any:
         """A stream is read at once, because the next query on its connection would end it."""
         if not (callable(self.source) or is_stream(self.source)):
@@ -122,6 +116,12 @@ class Factor:
                     return source
                 self._cache["stream"] = SpooledStream(source)
             return self._cache["stream"].load()
+
+    def load_stream(self) -> bool:
+        """Read the source now if it is a stream, or returns one. Return False if it is anything else."""
+        with contextlib.suppress(InvalidInputError), self._attribute_errors(), self._hold_source() as sources:
+            return isinstance(sources[0], SpooledStream)
+        return True  # Its products report `read_error`.
 
     def open_unchecked(self, as_float: bool, **overrides: Any) -> MatrixSource:
         """Open the source with `overrides` of its reader options. It is not compared with other reads."""
@@ -220,7 +220,11 @@ class Factor:
     def _check_pass(self, source: MatrixSource, blocks: Iterator[NDArray[Any]]) -> Iterator[NDArray[Any]]:
         """The values of integer features are used from one pass only, so they are not hashed."""
         digest, row_count = xxhash.xxh3_128(), 0
-        with self._attribute_errors(), translate_read_errors(source.description):
+        with (
+            self._attribute_errors(),
+            self._explain_decimals(source),
+            translate_read_errors(source.description),
+        ):
             for block in blocks:
                 if self.is_cancelled:
                     raise PrivmmError(f"the read of the {self.side} was cancelled")
@@ -234,6 +238,18 @@ class Factor:
         self.refusals = source.refusals
         if self.side == "weights":
             self.axis = source.get_weight_axis()
+
+    @contextlib.contextmanager
+    def _explain_decimals(self, source: MatrixSource) -> Iterator[None]:
+        """With as_float, decimals are read as integers only because their read as floats failed."""
+        try:
+            yield
+        except InvalidInputError as error:
+            if source.dtype.kind == "f" and self.has_as_float:
+                self._float_error = error.reword(str(error))
+            elif error.kind is FailureKind.NOT_WHOLE and self._float_error:
+                raise self._float_error.reword(str(self._float_error)) from None
+            raise
 
     def _compare_reads(self, aspect: str, observation: object) -> None:
         if self._first_observations.setdefault(aspect, observation) != observation:

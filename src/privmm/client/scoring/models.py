@@ -1,6 +1,6 @@
 """The alignment of a model's weights with features, with an intercept and names that only one side lists."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Container, Iterator
 from typing import Any
 
 import numpy as np
@@ -28,7 +28,7 @@ def remove_intercept(rows: Axis, intercept: str | None) -> Axis:
 
 
 def check_labels(
-    columns: Axis, rows: Axis, scoring: ScoringOptions, is_listed: Callable[[str], bool] = lambda name: False
+    columns: Axis, rows: Axis, scoring: ScoringOptions, used_columns: Container[str] | None = None
 ) -> bool:
     """Raise each refusal that depends on a cohort's own axis, and return whether the match is by name.
 
@@ -37,7 +37,9 @@ def check_labels(
     """
     is_by_name, names, row_ids = is_matched_by_name(columns, rows), columns.labels or (), rows.labels or ()
     if is_by_name and (scoring.missing_features or scoring.missing_weights):
-        check_absent_names(columns, rows, scoring.intercept, bool(scoring.missing_features), is_listed)
+        check_absent_names(
+            columns, rows, scoring.intercept, bool(scoring.missing_features), used_columns or ()
+        )
     elif is_by_name or (names and not scoring.match_by_position):
         check_unread_names(columns, row_ids)
     if not scoring.missing_features:

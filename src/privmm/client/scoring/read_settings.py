@@ -23,7 +23,8 @@ _TRANSIT_BYTES = 640 << 20
 class UsedColumns:
     """The row IDs of all weights. It reads a further model only for a name that it has not yet seen."""
 
-    def __init__(self, weights: Sequence[Factor]) -> None:
+    def __init__(self, weights: Sequence[Factor], counts_bare_models: bool = True) -> None:
+        self._counts_bare_models = counts_bare_models
         self._unread_weights = [factor for factor in weights if not isinstance(factor.source, Matrix)]
         self._names: set[str] = set()
         stored_weights = [factor.source for factor in weights if isinstance(factor.source, Matrix)]
@@ -35,16 +36,14 @@ class UsedColumns:
         self._lock = threading.Lock()
 
     def __contains__(self, name: object) -> bool:
-        return self.is_listed(str(name)) or self._has_bare_model
-
-    def is_listed(self, name: str) -> bool:
-        """Return whether a model has the row ID `name`. A bare one uses every column, but lists none."""
-        name = normalize_name(name)
+        name = normalize_name(str(name))
         with self._lock:
-            while name not in self._names and self._unread_weights:
+            while not (name in self._names or (self._has_bare_model and self._counts_bare_models)):
+                if not self._unread_weights:
+                    return False
                 self._read_names(self._unread_weights[-1])
                 self._unread_weights.pop()
-            return name in self._names
+            return True
 
     def _read_names(self, weights: Factor) -> None:
         try:
@@ -53,7 +52,7 @@ class UsedColumns:
             # If a later read succeeded, its features would be 0.
             weights.read_error = error.reword(str(error))
             return
-        self._has_bare_model |= rows.labels is None and not (rows.undeclared or rows.unproven)
+        self._has_bare_model = rows.labels is None and not (rows.undeclared or rows.unproven)
         self._names.update(rows.labels or ())
 
 
@@ -114,9 +113,11 @@ def apply_read_settings(
         )
     # The zeros of public features would show workers which columns the private models use.
     if scoring.missing_weights and not (scoring.match_by_position or scoring.features_options["public"]):
-        used_columns = UsedColumns(weights)
+        used_columns, listed_names = UsedColumns(weights), UsedColumns(weights, counts_bare_models=False)
         for factor in features:
-            factor.used_columns, factor.is_listed = used_columns, used_columns.is_listed
+            # A bare model uses no code of a long table, and no column of a Matrix is read as 0.
+            is_read_by_position = not (isinstance(factor.source, Matrix) or factor.options.get("long"))
+            factor.used_columns = used_columns if is_read_by_position else listed_names
     elif not (scoring.missing_weights or scoring.match_by_position):
         listed_columns = UsedColumns(weights)
         for factor in features:

@@ -2,12 +2,11 @@
 
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
-from privmm.chunks.labels import normalize_name
-from privmm.client.formats.columns import find_unused_names, is_id_name, select_columns
+from privmm.client.formats.columns import is_id_name, select_columns
 from privmm.client.formats.names import format_names, is_counter, is_feature_id_name
-from privmm.client.formats.options import ReadSettings, convert_to_list
+from privmm.client.formats.options import ReadSettings
 from privmm.client.formats.text.delimiter import check_single_column, detect_delimiter
 from privmm.client.formats.text.header import describe_second_header, find_header, get_rows, parse_names
 from privmm.client.formats.text.numbers import (
@@ -60,7 +59,14 @@ class TextLayout:
             data_lines = [row.raw_line for row in filled_rows]
             check_single_column(description, header_line, data_lines, delimiter, options)
         self._find_used_columns(filled_rows, options)
-        self._detect_number_format(rows, options)
+        # The codes decide which values of a long table are read, so only its pass can sample them.
+        indexes = [] if options.get("long") else self.used_indexes
+        other_indexes = set(range(field_count)) - {*indexes, reader.id_index}
+        self._other_cells = [row.cells[i] for row in rows for i in other_indexes if "," in row.get_cell(i)]
+        indexes = indexes[:_SAMPLE_COLUMN_COUNT]
+        self.detect_number_format(
+            ((row.line_number, row.get_cell(i)) for row in rows for i in indexes), options
+        )
         self._apply_header(header.ambiguity if header else None, options)
         self.empty_columns = [index for index in empty_columns if index != reader.id_index]
         self.skips_empty_rows = reader.id_index is not None or bool(options.get("skip_empty_rows"))
@@ -96,32 +102,11 @@ class TextLayout:
         self.possible_id_index = indexes[0] if may_hide_ids and indexes[0] in self.used_indexes[:1] else None
         """The first column, if only the sample shows that it holds values. A later line may refute that."""
 
-    def _detect_number_format(self, rows: list[Record], options: ReadSettings) -> None:
-        reader, sampled_indexes = self.reader, self.used_indexes[:_SAMPLE_COLUMN_COUNT]
-        unused_lines = self._find_unused_lines(rows, options)
-        used_rows = (row for row in rows if row.line_number not in unused_lines)
-        cells = ((row.line_number, row.get_cell(index)) for row in used_rows for index in sampled_indexes)
-        other_indexes = set(range(self.field_count)) - {*self.used_indexes, reader.id_index}
-        others = (
-            row.get_cell(index)
-            for row in rows
-            for index in (range(self.field_count) if row.line_number in unused_lines else other_indexes)
-        )
+    def detect_number_format(self, cells: Iterable[tuple[int, str]], options: ReadSettings) -> None:
+        """`cells` is a sample of the values that are read, each with its line number."""
+        reader, others = self.reader, self._other_cells
         self.number_format = detect_number_format(reader.description, cells, others, self.delimiter, options)
-        if self.number_format.has_decimal_commas:
-            reader.number_marks.add(",")
-
-    def _find_unused_lines(self, rows: list[Record], options: ReadSettings) -> set[int]:
-        """Return the lines of a long table whose values are not read, and so may be anything."""
-        long_names = convert_to_list(options.get("long"))
-        if not long_names or (index := self.reader.label_indexes.get(long_names[1])) is None:
-            return set()
-        codes = {row.line_number: normalize_name(row.get_cell(index)) for row in rows}
-        unused_codes = find_unused_names(list(codes.values()), options)
-        unused_codes.update(
-            normalize_name(str(key)) for key in convert_to_list(options.get("ignore_columns"))
-        )
-        return {line_number for line_number, code in codes.items() if code in unused_codes}
+        reader.number_marks = {","} if self.number_format.has_decimal_commas else set()
 
     def _apply_header(self, ambiguity: str | None, options: ReadSettings) -> None:
         """Make the columns bare without a header, or record which match must prove an ambiguous one."""

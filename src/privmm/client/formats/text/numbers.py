@@ -127,14 +127,14 @@ def _create_mark_error(location: str, cell: str, mark: str) -> InvalidInputError
 class CellReplacer:
     """Applies substitutes to row-major Arrow arrays of strings."""
 
-    def __init__(self, substitutes: Substitutes, decimal: str) -> None:
+    def __init__(self, substitutes: Substitutes) -> None:
         texts = [None if number is None else f"{Decimal(number):f}" for number in substitutes.numbers]
-        self._texts = pc.replace_substring(pa.array(texts, pa.string()), ".", decimal)
+        self._texts = pa.array(texts, pa.string())
         self._is_unused = substitutes.is_unused
         self._fills_zero = np.array([number == 0 for number in substitutes.numbers], bool)
         self._fills_used_column = len(texts) - texts.count(None) > self._is_unused.sum()
 
-    def find_replacements(self, cells: Any, row_count: int) -> Any:
+    def find_replacements(self, cells: Any, row_count: int, decimal: str) -> Any:
         """Return the text that replaces each cell, or null."""
         columns = np.tile(np.arange(len(self._texts)), row_count)
         is_replaced = self._is_unused[columns]
@@ -145,7 +145,7 @@ class CellReplacer:
             is_dash = np.asarray(pc.match_substring(cells.filter(is_missing), "- "))
             is_missing[is_missing] = ~is_dash | self._fills_zero[columns[is_missing]]
             is_replaced |= is_missing
-        return pc.if_else(is_replaced, self._texts.take(columns), None)
+        return pc.if_else(is_replaced, pc.replace_substring(self._texts, ".", decimal).take(columns), None)
 
 
 def parse_cells(
@@ -173,9 +173,6 @@ def parse_cells(
         values = _cast_cells(numbers)
     if values.dtype.kind == "i":
         return converter.convert_block(values.reshape(shape), locate)
-    index: Any
-    for index in np.flatnonzero(np.isinf(values))[:1]:  # It may be why decimals are read as integers.
-        converter.convert_scalar(Decimal(numbers[index].as_py()), locate, *divmod(int(index), shape[1]))
     # Parsing is monotonic, so a float rounds as its text does unless it is a tie or too large.
     with np.errstate(over="ignore", invalid="ignore"):
         scaled = np.abs(values) * 2.0**converter.fractional_bits
@@ -184,6 +181,7 @@ def parse_cells(
     values = values.copy()
     values[inexact_indexes] = 0
     block = converter.convert_parsed_block(values.reshape(shape), locate)
+    index: Any
     for index, text in zip(inexact_indexes.tolist(), numbers.take(inexact_indexes).to_pylist(), strict=True):
         row, column = divmod(index, shape[1])
         block[row, column] = converter.convert_scalar(Decimal(text), locate, row, column)

@@ -44,6 +44,7 @@ _MIN_SAMPLE_LINE_COUNT = 12
 _MAX_SAMPLE_LINE_COUNT = 200
 _MIN_REPEATED_HEADER_LENGTH = 6
 """A row may equal numeric names with fewer characters in total by chance."""
+_ParsedSegment = tuple[IntegerBlock, list[str], dict[str, Any]]
 
 
 def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
@@ -85,7 +86,7 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
         segments = _read_segments(description, file, sample[layout.first_data_line - first_line :], layout)
         parser = _SegmentParser(layout, converter, options)
-        for block, row_ids, labels in map_in_threads(parser.parse_segment, segments):
+        for block, row_ids, labels in parser.parse_segments(segments):
             reader.add_labels(len(block), labels)
             if reader.row_ids is not None:
                 reader.row_ids += row_ids
@@ -159,7 +160,7 @@ class _SegmentParser:
 
     def __init__(self, layout: TextLayout, converter: ValueConverter, options: ReadSettings) -> None:
         reader, names = layout.reader, layout.names or []
-        self._replacer = reader.substitutes and CellReplacer(reader.substitutes, layout.number_format.decimal)
+        self._replacer = reader.substitutes and CellReplacer(reader.substitutes)
         # Empty rows may be a spreadsheet's padding, so fill_missing alone does not make them data.
         self._fills_empty_rows = reader.fill_value is not None and options.get("skip_empty_rows") is False
         self._description = reader.description
@@ -170,8 +171,15 @@ class _SegmentParser:
             and not any(is_label(names[index]) for index in layout.used_indexes)
             and options.get("row_count") is None
         )
+        self._needs_number_format = bool(options.get("long")) and not options.get("skips_values")
 
-    def parse_segment(self, segment: tuple[int, str]) -> tuple[IntegerBlock, list[str], dict[str, Any]]:
+    def parse_segments(self, segments: Iterator[tuple[int, str]]) -> Iterator[_ParsedSegment]:
+        """The first values that a long table reads give the number format, which later segments need."""
+        while self._needs_number_format and (segment := next(segments, None)):
+            yield self._parse_segment(segment)
+        yield from map_in_threads(self._parse_segment, segments)
+
+    def _parse_segment(self, segment: tuple[int, str]) -> _ParsedSegment:
         """Return the values, the row IDs, and the labels of a long table."""
         layout, reader = self._layout, self._layout.reader
         cells, line_numbers = self._split_plain_lines(*segment) or self._split_records(*segment)
@@ -200,11 +208,19 @@ class _SegmentParser:
         labels = reader.read_labels(get_column)
         if not self._is_value.all():
             cells = cells.filter(np.tile(self._is_value, len(line_numbers)))
+        is_unused = np.zeros(len(line_numbers), bool)
         if reader.find_unused_rows and line_numbers:
-            cells = pc.if_else(reader.find_unused_rows(len(line_numbers), labels), "0", cells)
+            is_unused = reader.find_unused_rows(len(line_numbers), labels)
+            cells = pc.if_else(is_unused, "0", cells)
+        if self._needs_number_format and len(rows := np.flatnonzero(~is_unused)[:_MAX_SAMPLE_LINE_COUNT]):
+            sample = [(line_numbers[row], cells[row].as_py().strip()) for row in rows.tolist()]
+            layout.detect_number_format(sample, self._options)
+            self._needs_number_format = False
         own_cells = cells  # Only the file's own numbers show its dialect.
         if self._replacer:
-            replacements = self._replacer.find_replacements(cells, len(line_numbers))
+            replacements = self._replacer.find_replacements(
+                cells, len(line_numbers), layout.number_format.decimal
+            )
             own_cells, cells = (
                 pc.if_else(replacements.is_valid(), "", cells),
                 pc.coalesce(replacements, cells),
