@@ -6,6 +6,8 @@
 
 **Cause.** The check asked which columns are used, and a bare model uses all of them.
 
-**Fix.** `UsedColumns.is_listed` answers which names a model lists, and the check asks that.
+**Fix.** A bare model uses no code of a long table, since codes have no positions. The same set of names then decides which values are read and which codes are checked.
 
-**Test.** `test_bare_model_lists_no_code` in `tests/client/test_absent_names.py`.
+**A first fix** changed only the check. Beside a bare model, an unlisted value could then still [set the decimal mark](unlisted_code_sets_decimal_mark.md).
+
+**Tests.** `test_bare_model_lists_no_code` in `tests/client/test_absent_names.py`; `test_bare_model_lists_no_code_of_a_stored_long_table` and `test_bare_model_uses_no_code_of_a_long_table` there.

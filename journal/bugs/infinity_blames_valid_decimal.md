@@ -6,6 +6,6 @@
 
 **Cause.** The scan for decimals ended at the infinity, so the file was read as integers. That read converted the block before its infinite cells.
 
-**Fix.** An infinite cell is converted first.
+**Fix.** With `as_float`, the error of an input's read as floats replaces a later "not a whole number". A first fix converted infinite text cells first, which missed Parquet, and any cell beyond the first block.
 
-**Test.** `test_infinity_is_not_blamed_on_another_decimal` in `tests/client/test_absent_names.py`.
+**Tests.** `test_infinity_is_not_blamed_on_another_decimal` in `tests/client/test_absent_names.py`; `test_invalid_float_is_not_blamed_on_a_valid_decimal` in `tests/cli/test_batch_sources.py`.

@@ -6,6 +6,10 @@
 
 **Cause.** The value of an unlisted code is not parsed, so nothing refused that row.
 
-**Fix.** An ID without a digit and without a used code is refused if it has no letter, is an ID column's name, or is one of at most three such IDs among others with digits. This holds anywhere in the table, so it also finds an appended file's header. A header such as `Patient,Lab,Result` still passes if the real IDs have no digits either.
+**Fix.** A row is refused if it shares nothing with the others: its ID has no other code, its code has no other ID, and no other patient's ID has its format. A format is the set of an ID's characters, with all digits alike and all letters alike. This also finds comments and footers, at any line and in any file format. The refusal does not depend on the models.
 
-**Test.** `test_further_header_of_a_long_table_gets_no_score` in `tests/client/test_absent_names.py`.
+**Rejected.** A first fix refused rare IDs without a digit and without a used code. It missed `# Exported 2024-05-01`, and refused hexadecimal pseudonyms such as `fade`. A rare code alone, or an unusual ID alone, is common in real tables.
+
+**Limit.** `Patient,Lab,Result` passes if the real IDs have only letters too. So does a footer other than a total that has a real code, as in a wide table, or one ID with several codes.
+
+**Tests.** `test_further_header_of_a_long_table_gets_no_score` in `tests/client/test_absent_names.py`; `test_row_that_shares_nothing_with_the_others_is_refused`, `test_patient_may_have_a_rare_code_or_an_unusual_id` and `test_rare_id_without_digits_may_have_only_unused_codes` in `tests/formats/test_long_tables.py`.

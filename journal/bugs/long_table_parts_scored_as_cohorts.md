@@ -6,7 +6,7 @@
 
 **Cause.** Each entry of that directory is a cohort, and each part is a valid long table.
 
-**Fix.** With `long`, a directory with several default part names of Spark, Dask, Arrow or DuckDB is refused, on either side, if one has the number 0. The first fix lacked that condition, and another tester, a model, found that it refused `data_2023.csv` beside `data_2024.csv`. `_SUCCESS` alone is no evidence: a pipeline may put it beside named cohorts.
+**Fix.** With `long`, a directory with several default part names of Spark, Dask, Arrow or DuckDB is refused, on either side. Another tester, a model, found that the first fix refused `data_2023.csv` beside `data_2024.csv`, and [the repair went too far](long_parts_without_part_zero.md). `_SUCCESS` alone is no evidence: a pipeline may put it beside named cohorts.
 
 **Limit.** Parts with other names, and `key=value` directories, still count as cohorts. A file for each year has the same bytes whether the user wants a score for each year or one in all.
 

@@ -6,6 +6,8 @@
 
 **Cause.** The number format was detected from the whole column of values.
 
-**Fix.** The rows of unlisted and ignored codes count as unused columns do: they can make a dot ambiguous, but never decide the mark. A file with decimal commas whose first lines hold only unused codes now needs `decimal`.
+**Fix.** The first 200 values that the pass reads decide the mark, at whatever line they are. Other cells can make a dot ambiguous, but never decide. Segments are parsed on one thread until the first such value.
 
-**Test.** `test_unused_code_does_not_choose_the_decimal_mark` in `tests/client/test_absent_names.py`.
+**A first fix** filtered the file's first 200 lines. It refused a valid export with decimal commas that is sorted by code and starts with an unlisted one.
+
+**Tests.** `test_unused_code_does_not_choose_the_decimal_mark` in `tests/client/test_absent_names.py`; `test_first_used_values_decide_the_decimal_mark_at_any_line` in `tests/formats/test_long_tables.py`.
