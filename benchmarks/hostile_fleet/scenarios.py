@@ -141,7 +141,7 @@ def force_splits(splits):
         return [] if transposed else [Code(*splits, *masks, problem.prime_count)]
 
     planner.plan_product.cache_clear()
-    patch = mock.patch.multiple(planner, _iterate_codes=iterate_codes, _MAX_COLLECTED_RECOVERY_FRACTION=1)
+    patch = mock.patch.multiple(planner, _iterate_codes=iterate_codes, _is_eligible=lambda *_: True)
     with patch if splits else contextlib.nullcontext():
         yield
     planner.plan_product.cache_clear()

@@ -3,6 +3,8 @@
 import asyncio
 from unittest.mock import Mock
 
+import pytest
+
 from privmm.coordinator.shard.link_probe import LinkProber
 from privmm.planning.cost_model import FleetSummary
 from privmm.testing import WorkerProfile
@@ -28,6 +30,7 @@ def test_only_a_large_batch_is_preceded_by_a_probe_and_it_measures_no_more_than_
         assert 0 < rates.inbound < 1.2 * WORKER_COUNT * LINK_BYTES_PER_SECOND
         assert 0 < rates.outbound < 1.2 * WORKER_COUNT * LINK_BYTES_PER_SECOND
         assert rates.total > 0
+        assert list_events(coordinator, "links_probed")[0]["single_worker_rate"] < 2 * LINK_BYTES_PER_SECOND
 
 
 async def test_worker_that_answers_without_reading_does_not_raise_the_outbound_rate():
@@ -39,6 +42,19 @@ async def test_worker_that_answers_without_reading_does_not_raise_the_outbound_r
             session.on_echo(session, 0)
         await asyncio.sleep(0.001)
     assert session.send_payload.call_count == 1 and phase.result() == 0
+
+
+@pytest.mark.parametrize("answer_count", [0, 1, 2])
+async def test_a_worker_that_is_probed_alone_has_a_rate_only_after_its_second_answer(answer_count):
+    session = Mock()
+
+    def send_payload(*_):
+        if session.send_payload.call_count <= answer_count:
+            session.on_echo(session, 0)
+
+    session.send_payload.side_effect = send_payload
+    rate = await LinkProber(Mock())._measure_single_rate(session)
+    assert (rate > 0) == (answer_count == 2) and session.on_echo is None
 
 
 async def test_uploads_that_bypass_a_thin_uplink_at_most_double_its_measured_rate():

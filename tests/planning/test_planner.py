@@ -118,10 +118,10 @@ def test_the_jobs_of_a_batch_have_one_limit_and_it_allows_for_a_slow_worker(link
 
 def test_the_shares_of_all_models_fit_the_workers_caches_if_a_code_allows_it():
     problem = Problem(Factor(20_000, 2, 30, 40), Factor(400, 2, 30, 10), 2000, 4)
-    fleet = FleetSummary(300, 0, 1.3e11, 4e8, 180 << 20, 8, 2 << 30)
-    assert 40 * plan_product(problem, fleet).layout.b.resident_bytes > 180 << 20
-    layout = plan_product(problem, fleet._replace(worker_cache_bytes=180 << 20)).layout
-    assert 40 * layout.b.resident_bytes < 180 << 20
+    fleet = FleetSummary(300, 0, 1.3e11, 4e8, 100 << 20, 8, 2 << 30)
+    assert 40 * plan_product(problem, fleet).layout.b.resident_bytes > 100 << 20
+    layout = plan_product(problem, fleet._replace(worker_cache_bytes=100 << 20)).layout
+    assert 40 * layout.b.resident_bytes < 100 << 20
 
 
 def test_full_size_plan_leaves_slack_and_reuses_its_sharings():

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.hostile_fleet.scenarios import force_splits
 from privmm.coding.parameters import Layout
 from privmm.scheduling import events
 from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
@@ -37,8 +38,9 @@ def run_job(cluster):
 
 @pytest.mark.parametrize("shard_count", [2, 3])
 def test_slow_shard_costs_little_more_than_its_lost_capacity(shard_count):
-    healthy_s, _ = run_job(create_cluster([20] * shard_count))
-    duration_s, _ = run_job(create_cluster([100] + [20] * (shard_count - 1)))
+    with force_splits((1, 1, 1)):
+        healthy_s, _ = run_job(create_cluster([20] * shard_count))
+        duration_s, _ = run_job(create_cluster([100] + [20] * (shard_count - 1)))
     assert healthy_s / duration_s >= 0.85 * (shard_count - 0.8) / shard_count
 
 

@@ -35,8 +35,8 @@ _MEAN_SLOWDOWN = 2 * SLOWDOWN / (1 + SLOWDOWN)
 _RUN_AHEAD_WEIGHT, _MIN_RUN_AHEAD_S = 0.7, 600.0
 """In a collected batch this long, a worker that runs ahead while it is fast counts at its mean speed, with
 this weight. See journal/night-code.md."""
-_MAX_DEGRADED_RATIO = 1.9
-"""Promise 5 allows 2. The rest covers the model's error."""
+PROMISED_RATIO, MAX_DEGRADED_RATIO = 2.0, 1.9
+"""Promise 5 allows the first. Plans aim at the second, which covers the model's error."""
 _BROKEN_PROMISE_PRICE = 8
 """A second beyond that ratio costs as much as this many seconds of the job."""
 _BYTE_COST_EXPONENT = 0.1
@@ -134,6 +134,17 @@ class FleetSummary(NamedTuple):
         fleet_rate = _FAST_FRACTION * probed_count * self.link_bytes_per_second
         return self.shard_count * self.shard_rates.outbound < fleet_rate
 
+    def correct_link_rate(self, single_worker_rate: float) -> "FleetSummary":
+        """Workers that download at the same time report their part of the coordinators' links.
+
+        That would confirm the direct path, which causes it. So if the reports add up to what those links
+        carry, a worker counts with the rate that the probe sent to one alone.
+        """
+        total_rate = self.usable_count * self.link_bytes_per_second
+        if not self.shard_rates or total_rate < self.shard_count * self.shard_rates.outbound / 2:
+            return self
+        return self._replace(link_bytes_per_second=max(self.link_bytes_per_second, single_worker_rate))
+
     @property
     def shard_bytes_per_second(self) -> float | None:
         return self.shard_rates.outbound if self.shard_rates and self.has_slow_coordinator_links else None
@@ -204,6 +215,10 @@ class Estimate(NamedTuple):
     worker_s: float = 0.0
     """What `swinging_s` would be if the trusted side took no time, and all workers held the shares."""
 
+    @property
+    def size_bytes(self) -> float:
+        return self.share_bytes + self.piece_bytes + self.peer_bytes
+
 
 def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> list[Estimate]:
     """Estimate each with few holders and with all, and return the cheaper."""
@@ -269,19 +284,25 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
         # A dealing serves all workers at the price of a few, and later holders would get direct copies.
         if not is_dealt[index]:
             options.insert(0, _estimate_few_holders(workload, fleet, worker_s[index, 0, -1], tail_s[index]))
-        best = min(options, key=lambda item: compute_cost(item, fleet, workload.job_count))
+        best_s = min(item.healthy_s for item in options)
+        best = min(options, key=lambda item: compute_cost(item, best_s, fleet, workload.job_count))
         estimates.append(best._replace(worker_s=float(swinging_s[index])))
     return estimates
 
 
-def compute_cost(estimate: Estimate, fleet: FleetSummary, job_count: int) -> float:
+def compute_degraded_ratio(estimate: Estimate, healthy_s: float, job_count: int) -> float:
+    """Return the figure that promise 5 bounds, if a healthy fleet takes `healthy_s`."""
+    return (estimate.degraded_s - JOB_LATENCY_S / job_count) / healthy_s
+
+
+def compute_cost(estimate: Estimate, healthy_s: float, fleet: FleetSummary, job_count: int) -> float:
     """Return the figure to minimize: time, with prices on trusted CPU, bytes and a broken promise."""
-    allowed_s = _MAX_DEGRADED_RATIO * estimate.healthy_s + JOB_LATENCY_S / job_count
+    excess_s = healthy_s * max(
+        0.0, compute_degraded_ratio(estimate, healthy_s, job_count) - MAX_DEGRADED_RATIO
+    )
     price_s = estimate.trusted_cpu_s * _TRUSTED_CORE_PRICE / fleet.usable_count
-    excess_s = max(0.0, estimate.degraded_s - allowed_s)
     cost_s = estimate.swinging_s + price_s + _BROKEN_PROMISE_PRICE * excess_s
-    size_bytes = estimate.share_bytes + estimate.piece_bytes + estimate.peer_bytes
-    return cost_s * math.pow(size_bytes, _BYTE_COST_EXPONENT)
+    return cost_s * math.pow(estimate.size_bytes, _BYTE_COST_EXPONENT)
 
 
 def get_peer_setup_time(fleet: FleetSummary) -> float:

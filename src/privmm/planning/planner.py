@@ -2,9 +2,12 @@
 
 import itertools
 import math
-from collections.abc import Container, Iterator
+from collections import defaultdict
+from collections.abc import Container, Hashable, Iterator
 from functools import lru_cache
 from typing import NamedTuple
+
+import numpy as np
 
 from privmm.coding.geometry import TILE_ALIGNMENT
 from privmm.coding.parameters import Code, Layout, Partition, divide_up
@@ -13,12 +16,15 @@ from privmm.field.primes import count_primes
 from privmm.planning import memory
 from privmm.planning.cost_model import (
     BYTES_PER_RESIDUE,
+    MAX_DEGRADED_RATIO,
+    PROMISED_RATIO,
     S_PER_SHARE_BYTE,
     Estimate,
     FleetSummary,
     Traffic,
     Workload,
     compute_cost,
+    compute_degraded_ratio,
     estimate_workloads,
     get_peer_setup_time,
 )
@@ -32,14 +38,13 @@ MAX_BLOCK_COUNT = 1 << 17
 MAX_SHARING_COUNT = 1 << 15
 """Of both sides. Their keys and the plan are one request to etcd, whose limit is 1.5 MiB."""
 
-# A worker gives a cell one piece, so R must stay below the fleet's total speed over its top speed.
-# The first fraction keeps that true with a tenth of the fleet excluded and half of it slowed 3x.
-_RECOVERY_FRACTIONS = (0.57, 0.5, 0.45, 0.4, 0.35, 0.3, 0.0)
+_BALANCED_RECOVERY_FRACTION = 0.57
+"""A worker gives a cell one piece, so an R above the fleet's total speed over its top speed waits for slow
+workers. This is that quotient with a tenth of the fleet excluded and half of it slowed 3x."""
+_RECOVERY_FRACTIONS = (0, 0.3, 0.35, 0.4, 0.45, 0.5, 0.57, 0.6, 0.63, 0.66, 0.69, 0.72, 0.75)
+"""The rest of the fleet is slack for a malicious tenth and for reclaimed workers."""
 _INNER_SPLITS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128)
 _MAX_COLUMN_SPLITS = 6
-_LARGE_RECOVERY_FRACTIONS = (0.75, 0.72, 0.69, 0.66, 0.63, 0.6)
-"""These move fewer bytes and wait for slow workers, which pays where the coordinators' links are the limit.
-The rest of the fleet is slack for a malicious tenth and for reclaimed workers."""
 _MAX_COLLECTED_RECOVERY_FRACTION = 0.66
 """A larger R saves a collected plan few bytes, and needs more slow workers than running ahead can hide."""
 _IDLE_FLEET_FACTOR = 6
@@ -56,6 +61,8 @@ _BATCH_CELL_COUNT = 72  # With many, a slow worker's last task is a small part o
 _INTERMEDIATE_CELL_COUNT = 12  # Enough for that where the shards are the limit, with fewer messages.
 _COLLECTED_CELL_COUNTS = (144, 288, 576, 1152)
 """A liar spoils whole cells, so promise 5 may need many."""
+_MIN_COLLECTED_CELL_BYTES = 1 << 17
+"""Of a cell's product, for those counts. A smaller cell takes longer than the cost model estimates."""
 _MIN_OPEN_CELL_COUNT = 16
 _MIN_CELLS_PER_SHARD = 2
 """A shard collects one cell while it decodes another. With collectors, a third has its parts in transit."""
@@ -185,6 +192,9 @@ class _Candidate(NamedTuple):
     b_cached: Partition | None
 
 
+_Option = tuple[_Candidate, Estimate]
+
+
 def count_product_primes(inner: int, left_bits: int, right_bits: int, result_bits: int | None) -> int:
     bound = inner << left_bits + right_bits - 2
     # The product of an inner part may pass a bound that the whole sum keeps.
@@ -200,14 +210,10 @@ def get_min_recovery_threshold(left_mask_count: int, right_mask_count: int) -> i
 @lru_cache(maxsize=256)
 def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
     """Return the cheapest layout. The fleet must have at least the minimum recovery threshold."""
-
-    def get_cost(option: tuple[_Candidate, Estimate]) -> float:
-        return compute_cost(option[1], fleet, problem.job_count) * _get_penalty(*option, problem, fleet)
-
     paths, *other_paths = _list_paths(problem, fleet)
     if not (options := _estimate_candidates(problem, fleet, paths, is_b_awaited=False)):
         raise build_limit_error(fleet)
-    best, estimate = min(options, key=get_cost)
+    best, estimate = (options := _rank_options(options, problem, fleet))[0]
     cohort_cell_count = best.workload.cell_count * problem.get_factors(best.transposed)[0].reuse_count
     is_b_awaited = (
         estimate.limit == "link"
@@ -215,17 +221,17 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
         and cohort_cell_count > memory.MIN_WINDOW_CELL_COUNT
     )
     if is_b_awaited:
-        options = _estimate_candidates(problem, fleet, paths, is_b_awaited)
-        best, estimate = min(options, key=get_cost)
+        options = _rank_options(_estimate_candidates(problem, fleet, paths, is_b_awaited), problem, fleet)
+        best, estimate = options[0]
     # Peer paths only relieve the trusted side, so this bounds their time. It keeps most plans quick.
     min_peer_s = min(item.worker_s for _, item in options) + get_peer_setup_time(fleet) / problem.job_count
     if estimate.swinging_s > _PEER_PATH_PENALTY * min_peer_s:
         by_worker_time = sorted(options, key=lambda option: option[1].worker_s)
-        shortlist = sorted(options, key=get_cost)[:_SHORTLIST_LENGTH] + by_worker_time[:_SHORTLIST_LENGTH]
+        shortlist = options[:_SHORTLIST_LENGTH] + by_worker_time[:_SHORTLIST_LENGTH]
         codes = {(item.workload.code, item.transposed) for item, _ in shortlist}
         for paths in other_paths:
             options += _estimate_candidates(problem, fleet, paths, is_b_awaited, codes)
-        best, estimate = min(options, key=get_cost)
+        best, estimate = _rank_options(options, problem, fleet)[0]
     layout, code = _build_layout(best, problem), best.workload.code
     if not is_within_limits(layout.a.range_count, layout.b.range_count, layout.a.part_count):
         raise build_limit_error(fleet)  # Subdividing `problem.previous` added ranges.
@@ -242,6 +248,57 @@ def plan_product(problem: Problem, fleet: FleetSummary) -> Choice:
         f"{estimate.degraded_s:.3g} s with a tenth lying and half slowed 3x"
     )
     return Choice(layout, estimate, _count_interleaved_jobs(layout, estimate, fleet), reason, best.workload)
+
+
+def _rank_options(options: list[_Option], problem: Problem, fleet: FleetSummary) -> list[_Option]:
+    """Return `options` by cost, starting with the cheapest that no other beats in every respect."""
+    costs, rows = [], []
+    for (candidate, item), healthy_s in zip(
+        options, _find_reference_times(options, problem, fleet), strict=True
+    ):
+        penalty = _get_penalty(candidate, item, problem, fleet)
+        costs.append(penalty * compute_cost(item, healthy_s, fleet, problem.job_count))
+        ratio = max(PROMISED_RATIO, compute_degraded_ratio(item, item.healthy_s, problem.job_count))
+        rows.append(
+            (
+                item.healthy_s,
+                item.swinging_s,
+                item.degraded_s,
+                item.trusted_cpu_s,
+                item.size_bytes,
+                penalty,
+                ratio,
+            )
+        )
+    table = np.array(rows)
+
+    def is_beaten(index: int) -> bool:
+        return bool(np.any(table[(table <= table[index]).all(axis=1)] < table[index]))
+
+    return [options[index] for index in itertools.dropwhile(is_beaten, np.argsort(costs, kind="stable"))]
+
+
+def _has_balanced_code(problem: Problem, fleet: FleetSummary) -> bool:
+    """Whether any code keeps promise 5 where the workers are the limit."""
+    min_count = get_min_recovery_threshold(problem.left.mask_count, problem.right.mask_count)
+    return min_count <= _BALANCED_RECOVERY_FRACTION * fleet.planned_count
+
+
+def _find_reference_times(options: list[_Option], problem: Problem, fleet: FleetSummary) -> list[float]:
+    """Return the healthy time against which promise 5 is judged for each option.
+
+    It is the best one of the option's code and paths, so no plan keeps the promise by slowing a healthy fleet
+    with more cells. Without a balanced code, only waste could keep it, so it is the best one of all codes.
+    See journal/planner-rules.md.
+    """
+    is_by_code = _has_balanced_code(problem, fleet)
+    keys = [(item.workload.code if is_by_code else None, item.workload.paths) for item, _ in options]
+    best_times_s = defaultdict[Hashable, float](lambda: math.inf)
+    for key, (candidate, estimate) in zip(keys, options, strict=True):
+        # A transposed plan may be refused although it is faster, so it sets no bound for the others.
+        for transposed in {candidate.transposed, True}:
+            best_times_s[key, transposed] = min(best_times_s[key, transposed], estimate.healthy_s)
+    return [best_times_s[key, item.transposed] for key, (item, _) in zip(keys, options, strict=True)]
 
 
 def _list_paths(problem: Problem, fleet: FleetSummary) -> list[Paths]:
@@ -278,7 +335,7 @@ def _estimate_candidates(
     paths: Paths,
     is_b_awaited: bool,
     shortlist: Container[tuple[Code, bool]] | None = None,
-) -> list[tuple[_Candidate, Estimate]]:
+) -> list[_Option]:
     """`is_b_awaited` is whether the first matrix of side a fills the window while all of side b arrives.
 
     `shortlist` limits the codes and their values of `transposed`.
@@ -308,19 +365,27 @@ def _estimate_candidates(
         for item in candidates
     ]
     estimates = estimate_workloads(workloads, fleet) if candidates else []
-    max_collected_count = max(
-        get_min_recovery_threshold(problem.left.mask_count, problem.right.mask_count),
-        _MAX_COLLECTED_RECOVERY_FRACTION * fleet.planned_count,
-    )
-    kept_codes = problem.list_kept_codes()
+    options = list(zip(candidates, estimates, strict=True))
     return [
-        (candidate, estimate)
-        for candidate, estimate in zip(candidates, estimates, strict=True)
-        if not paths.is_collected
-        or candidate.workload.code.recovery_threshold <= max_collected_count
-        or candidate.workload.code in kept_codes
-        or _IDLE_FLEET_FACTOR * estimate.worker_s <= estimate.swinging_s
+        option
+        for option, healthy_s in zip(options, _find_reference_times(options, problem, fleet), strict=True)
+        if _is_eligible(option, healthy_s, problem, fleet)
     ]
+
+
+def _is_eligible(option: _Option, healthy_s: float, problem: Problem, fleet: FleetSummary) -> bool:
+    """Whether a plan may wait for as many slow workers as its code does."""
+    (candidate, estimate), code = option, option[0].workload.code
+    is_balanced = code.recovery_threshold <= _BALANCED_RECOVERY_FRACTION * fleet.planned_count
+    if is_balanced or code.splits == (1, 1, 1) or code in problem.list_kept_codes():
+        return True
+    # However fast a larger code is, it must not break promise 5 on a fleet that has a code to keep it.
+    keeps_promise = estimate.degraded_s <= MAX_DEGRADED_RATIO * healthy_s
+    return (keeps_promise or not _has_balanced_code(problem, fleet)) and (
+        not candidate.workload.paths.is_collected
+        or code.recovery_threshold <= _MAX_COLLECTED_RECOVERY_FRACTION * fleet.planned_count
+        or _IDLE_FLEET_FACTOR * estimate.worker_s <= estimate.swinging_s
+    )
 
 
 def _fits_cache(code: Code, problem: Problem, fleet: FleetSummary) -> bool:
@@ -381,8 +446,7 @@ def _get_penalty(candidate: _Candidate, estimate: Estimate, problem: Problem, fl
 def _iterate_codes(transposed: bool, problem: Problem, fleet: FleetSummary) -> Iterator[Code]:
     a, b = problem.get_factors(transposed)
     minimum = get_min_recovery_threshold(a.mask_count, b.mask_count)
-    fractions = _RECOVERY_FRACTIONS + (_LARGE_RECOVERY_FRACTIONS if fleet.has_slow_coordinator_links else ())
-    limits = {max(minimum, int(fraction * fleet.planned_count)) for fraction in fractions}
+    limits = {max(minimum, int(fraction * fleet.planned_count)) for fraction in _RECOVERY_FRACTIONS}
     splits = set()
     for limit, columns in itertools.product(limits, range(1, min(b.width, _MAX_COLUMN_SPLITS) + 1)):
         for inner in _INNER_SPLITS:
@@ -486,13 +550,15 @@ def _iterate_candidates(
     mixed_count = _BATCH_CELL_COUNT * fleet.thread_counts[-1] // fleet.thread_counts[0]
     # One cell a shard saves too few messages to be worth a longer tail, unless the shards are few.
     few_count = fleet.shard_count if 2 * fleet.shard_count < _BATCH_CELL_COUNT else 1
+    product_bytes = BYTES_PER_RESIDUE * code.prime_count * a.width * b.width * problem.job_count
+    max_collected_count = paths.is_collected * product_bytes / _MIN_COLLECTED_CELL_BYTES
     for cell_count in (
         1,
         few_count,
         _INTERMEDIATE_CELL_COUNT,
         max(_BATCH_CELL_COUNT, fleet.shard_count),
-        mixed_count,
-        *(_COLLECTED_CELL_COUNTS if paths.is_collected else ()),
+        max(mixed_count, fleet.shard_count),
+        *(count for count in _COLLECTED_CELL_COUNTS if count <= max_collected_count),
     ):
         count = max(min_count, divide_up(cell_count, problem.job_count * part_count * group_count))
         if count > fleet.shard_count:  # Each shard then collects the stripes whose projections it holds.

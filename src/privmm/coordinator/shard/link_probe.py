@@ -6,6 +6,7 @@ lower the result.
 
 import asyncio
 import random
+import statistics
 import time
 
 import msgspec
@@ -23,6 +24,7 @@ LINK_PROBE_ROUTE = "/link-probe"
 LINK_PROBE_BYTES_PER_SHARD = 2 * PROBED_WORKER_COUNT * len(ECHO_FILLER)
 """What even the shortest probe moves."""
 _WARM_UP_FRACTION = 0.25
+_SINGLE_WORKER_COUNT, _SINGLE_WORKER_TIMEOUT_S = 3, 0.4
 
 
 class LinkProber:
@@ -44,11 +46,38 @@ class LinkProber:
 
     async def measure_rates(self, request: web.Request) -> web.Response:
         phase_s = float(request.query["duration_s"]) / 3
+        single_rates = [
+            await self._measure_single_rate(session) for session in self._draw_sessions(_SINGLE_WORKER_COUNT)
+        ]
         inbound = await self._run_phase(phase_s, is_inbound=True, is_outbound=False)
         outbound = await self._run_phase(phase_s, is_inbound=False, is_outbound=True)
         total = await self._run_phase(phase_s, is_inbound=True, is_outbound=True)
-        rates = LinkRates(inbound, outbound, total)
-        return web.Response(body=msgspec.json.encode(rates), content_type="application/json")
+        result = LinkRates(inbound, outbound, total), statistics.median(single_rates or [0.0])
+        return web.Response(body=msgspec.json.encode(result), content_type="application/json")
+
+    def _draw_sessions(self, max_count: int) -> list[WorkerSession]:
+        sessions = list(self._sessions.active.values())
+        return random.sample(sessions, min(len(sessions), max_count))
+
+    async def _measure_single_rate(self, session: WorkerSession) -> float:
+        """Return the bytes per second that one worker receives while no other is probed, or 0 on a timeout.
+
+        Only the second echo counts, since a rate limiter may pass the first as a burst.
+        """
+        has_answered = asyncio.Event()
+        session.on_echo = lambda *_: has_answered.set()
+        try:
+            async with asyncio.timeout(_SINGLE_WORKER_TIMEOUT_S):
+                for _ in range(2):
+                    has_answered.clear()
+                    sent_at = time.monotonic()
+                    session.send_payload(Echo(False), ECHO_FILLER)
+                    await has_answered.wait()
+        except TimeoutError:
+            return 0.0
+        finally:
+            session.on_echo = None
+        return len(ECHO_FILLER) / (time.monotonic() - sent_at)
 
     async def _run_phase(self, duration_s: float, is_inbound: bool, is_outbound: bool) -> float:
         """Return the bytes per second in the given directions."""
@@ -60,8 +89,7 @@ class LinkProber:
             if session.is_writable:  # A worker may answer without reading.
                 send_echo(session)
 
-        sessions = list(self._sessions.active.values())
-        sessions = random.sample(sessions, min(len(sessions), PROBED_WORKER_COUNT))
+        sessions = self._draw_sessions(PROBED_WORKER_COUNT)
         try:
             for session in sessions:
                 session.on_echo = receive_echo

@@ -71,9 +71,9 @@ class Dispatcher:
     def __init__(self, context: Context, epoch: int, send_to_scheduler: Callable[[Message], None]) -> None:
         self._context, self._catalog = context, context.catalog
         self._table, self._sharings = JobTable(epoch, send_to_scheduler), SharingIndex(context.catalog)
-        self._planner = JobPlanner(context, self._sharings)
-        self.streams = Streams(self._table, self._planner)
         self._link_rates = LinkRateKeeper(context, self._table)
+        self._planner = JobPlanner(context, self._sharings, self._link_rates)
+        self.streams = Streams(self._table, self._planner)
         self._starter = JobStarter(
             context, self._table, self._planner, self.streams, self._link_rates, self._delete_sets
         )

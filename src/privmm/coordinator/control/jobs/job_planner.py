@@ -11,7 +11,7 @@ from privmm.coding.parameters import Partition
 from privmm.coordinator.context import Context
 from privmm.coordinator.control.jobs import job_records
 from privmm.coordinator.control.jobs.holders import count_eligible_workers
-from privmm.coordinator.control.jobs.link_rates import BatchSize
+from privmm.coordinator.control.jobs.link_rates import BatchSize, LinkRateKeeper
 from privmm.coordinator.control.jobs.mask_keys import encrypt_mask_keys
 from privmm.coordinator.control.jobs.sharing_index import SharingIndex
 from privmm.coordinator.messages import FleetReport, get_holder_id
@@ -50,7 +50,8 @@ class PlanDeferredError(PrivmmError):
 
 
 class JobPlanner:
-    def __init__(self, context: Context, sharings: SharingIndex) -> None:
+    def __init__(self, context: Context, sharings: SharingIndex, link_rates: LinkRateKeeper) -> None:
+        self._link_rates = link_rates
         self._config, self._catalog, self._sharings = context.config, context.catalog, sharings
         self._batch_codes = OrderedDict[Hashable, planner.BatchCode]()
         self._last_grouping = (0.0, False)
@@ -101,7 +102,8 @@ class JobPlanner:
         fleet = summarize_fleet(
             report.pace, usable_count, excluded_count, report.shard_count, report.shard_memory_bytes
         )
-        return add_link_rates(fleet, self._catalog)._replace(
+        fleet = add_link_rates(fleet, self._catalog)
+        return fleet.correct_link_rate(self._link_rates.single_worker_rate or 0.0)._replace(
             peer_count=min(usable_count, self._peer_count),
             data_path=get_data_path(self._catalog),
             shared_core_count=self._shared_core_count,

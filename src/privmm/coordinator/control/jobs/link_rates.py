@@ -61,6 +61,8 @@ class LinkRateKeeper:
         self._context, self._table = context, table
         self._worker_count, self._duration_s = 0, 0.0
         self._failed_at = -math.inf
+        self.single_worker_rate: float | None = None
+        """The bytes per second to a worker that was probed alone. None until this leader has probed."""
         self.is_probe_due = asyncio.Event()
 
     def hold_for_probe(self, job: ActiveJob, batch: BatchSize, worker_count: int) -> bool:
@@ -69,6 +71,7 @@ class LinkRateKeeper:
         duration_s = batch.probe_duration_s
         is_current = (
             record is not None
+            and self.single_worker_rate is not None
             and time.time() < record.measured_at + _MAX_AGE_S
             and worker_count < _MAX_FLEET_GROWTH_FACTOR * record.worker_count
             and duration_s < _MIN_PROBE_GROWTH_FACTOR * record.duration_s
@@ -93,14 +96,15 @@ class LinkRateKeeper:
                 percentages = np.take(
                     psutil.cpu_percent(percpu=True), list(os.sched_getaffinity(0)), mode="clip"
                 )
-                await self._store_rates(samples, float(percentages.mean()) / 100)
+                self.single_worker_rate = float(np.median([rate for _, rate in samples]))
+                await self._store_rates([rates for rates, _ in samples], float(percentages.mean()) / 100)
                 is_stored = True
         finally:
             self._worker_count, self._failed_at = 0, -math.inf if is_stored else time.monotonic()
             self._table.resume_jobs(_HOLD_KEY)
 
-    async def _probe_shards(self) -> list[LinkRates]:
-        async def probe_shard(record: CoordinatorRecord, index: int) -> LinkRates | None:
+    async def _probe_shards(self) -> list[tuple[LinkRates, float]]:
+        async def probe_shard(record: CoordinatorRecord, index: int) -> tuple[LinkRates, float] | None:
             host, port = record.endpoint.host, record.endpoint.get_data_port(index)
             url = URL.build(
                 scheme="https",
@@ -113,7 +117,7 @@ class LinkRateKeeper:
                 async with self._context.chunks.session.post(
                     url, timeout=_TIMEOUT, raise_for_status=True
                 ) as response:
-                    return msgspec.json.decode(await response.read(), type=LinkRates)
+                    return msgspec.json.decode(await response.read(), type=tuple[LinkRates, float])
             except (OSError, aiohttp.ClientError) as error:
                 _logger.warning("link_probe_failed", extra={"url": str(url), "error": repr(error)})
                 return None
@@ -130,6 +134,7 @@ class LinkRateKeeper:
                 "shard_count": len(samples),
                 "duration_s": self._duration_s,
                 "cpu_fraction": cpu_fraction,
+                "single_worker_rate": self.single_worker_rate,
                 **rates._asdict(),
             },
         )
