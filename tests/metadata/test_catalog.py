@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import resource
 import signal
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -77,6 +78,16 @@ async def test_concurrent_increments_are_all_counted(catalog):
 
     await asyncio.gather(*(increment_count() for _ in range(20)))
     assert catalog.get(*key).count == 20
+
+
+@pytest.mark.parametrize("offset", [-1, 0, 1])
+async def test_one_member_confirms_only_the_mirrors_own_revision(catalog, store, monkeypatch, offset):
+    await catalog.transact({}, {(CountRecord, "a"): CountRecord(count=1)})
+    revision = await store.get_revision()
+    monkeypatch.setattr(store, "get_member_revision", AsyncMock(return_value=revision + offset))
+    monkeypatch.setattr(store, "get_revision", AsyncMock(return_value=revision))
+    await catalog.confirm_mirror()
+    assert store.get_revision.await_count == (offset != 0)
 
 
 async def test_synchronize_batches_callers_and_never_shares_an_earlier_read(catalog, store, monkeypatch):

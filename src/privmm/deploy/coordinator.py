@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import threading
 from collections.abc import AsyncIterator
 
 from privmm.config import CoordinatorConfig
@@ -37,11 +38,18 @@ async def _monitor_mount(config: CoordinatorConfig, descriptor: int) -> None:
     """A hosted member resolves its paths again, so it would apply one disk's state to another's logs."""
     if config.etcd is None or config.name not in config.etcd.members:
         await asyncio.Event().wait()
-    locked_status = status = os.fstat(descriptor)
-    while os.path.samestat(status, locked_status):
-        await asyncio.sleep(_MOUNT_CHECK_INTERVAL_S)
-        with contextlib.suppress(OSError):  # No other disk is at the path.
-            status = await asyncio.to_thread(os.stat, config.data_directory)
+    locked_status, stop = os.fstat(descriptor), threading.Event()
+
+    def wait_for_change() -> None:
+        status = locked_status
+        while os.path.samestat(status, locked_status) and not stop.wait(_MOUNT_CHECK_INTERVAL_S):
+            with contextlib.suppress(OSError):  # No other disk is at the path.
+                status = os.stat(config.data_directory)
+
+    try:
+        await asyncio.to_thread(wait_for_change)  # Waking the loop for each check costs far more.
+    finally:
+        stop.set()
     message = f"the mount of {config.data_directory} has changed: mount the right disk, and restart"
     _logger.error("disk_failed", extra={"error": message})
     raise PrivmmError(message)

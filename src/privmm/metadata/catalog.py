@@ -102,6 +102,15 @@ class Catalog:
             raise ClusterUnavailableError("the metadata store has no quorum or does not answer") from None
         await self._wait_for_revision(revision)
 
+    async def confirm_mirror(self) -> None:
+        """Like `synchronize`, but one member's read suffices if it returns the mirror's revision.
+
+        A damaged member can hide a lag of exactly the writes that it lacks. So no record that is returned to
+        a client may depend on this.
+        """
+        if await self.store.get_member_revision() != self._revision:
+            await self.synchronize()
+
     async def transact(
         self, expected: Mapping[RecordKey, int], writes: Mapping[RecordKey, Record | None]
     ) -> bool:

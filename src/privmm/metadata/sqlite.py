@@ -79,6 +79,8 @@ class SqliteStore:
     async def get_revision(self) -> int:
         return self._revision
 
+    get_member_revision = get_revision
+
     async def read_all(self) -> tuple[list[Entry], int]:
         def read_snapshot() -> tuple[list[Entry], int]:
             rows = self._connection.execute("SELECT key, value, revision FROM entries ORDER BY key")

@@ -45,6 +45,9 @@ class MetadataStore(Protocol):
     async def get_revision(self) -> int:
         """Return a revision that includes every write acknowledged before the call."""
 
+    async def get_member_revision(self) -> int:
+        """Like `get_revision`, but from one member, whose database may be damaged."""
+
     @property
     def write_stall_s(self) -> float:
         """How long this process has tried in vain to complete a full-size write, or 0."""

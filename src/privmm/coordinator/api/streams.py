@@ -14,6 +14,7 @@ from privmm.coordinator.api.monitoring.data_audit import BatchStream, record_rea
 from privmm.coordinator.api.routing import Call, RouteTable
 from privmm.coordinator.control.membership.registration import find_leader
 from privmm.errors import ClusterUnavailableError
+from privmm.metadata.transactions import Transaction
 from privmm.protocol.counters import Counters
 
 ReplyT = TypeVar("ReplyT")
@@ -25,7 +26,8 @@ routes = RouteTable()
 async def _check_client_revocation(call: Call) -> None:
     """A forwarded request has the follower's certificate, so only the first coordinator knows the client."""
     if not call.is_from_coordinator:
-        await call.check_revocation()
+        await call.api.catalog.confirm_mirror()
+        call.compare_admission(Transaction(call.api.catalog))
 
 
 async def _ask_leader(
@@ -86,7 +88,7 @@ async def poll_blocks(call: Call, consumer_id: str, body: StreamPoll) -> StreamR
         reply = await streams.poll(consumer_id, body)
         if reply.version == body.version:
             # A replaced leader that is cut off has no news either. Its reply would keep the consumer here.
-            await call.api.catalog.synchronize()
+            await call.api.catalog.confirm_mirror()
         return reply
 
     await _check_client_revocation(call)

@@ -12,7 +12,8 @@ from privmm.chunks.repair import Repairer
 from privmm.chunks.trimming import Trimmer
 from privmm.coordinator.context import Context
 from privmm.errors import PrivmmError
-from privmm.metadata.records import CoordinatorRecord, InventoryRecord
+from privmm.metadata.batch_records import BatchPartRecord, ProductPageRecord
+from privmm.metadata.records import CoordinatorRecord, InventoryRecord, RequestRecord
 from privmm.protocol.operations_api import ReplicationInfo
 from privmm.runtime import wait_for_event
 
@@ -20,6 +21,8 @@ MIN_STEP_INTERVAL_S = 0.25
 IDLE_STEP_INTERVAL_S = 1.0
 """A step runs after each change of a record. This interval serves only its own delays and expiry times."""
 WARNING_INTERVAL_S = 10.0
+_REPORT_TYPES = (BatchPartRecord, ProductPageRecord, RequestRecord)
+"""Each part of a batch writes these every few seconds, and no step depends on them."""
 
 logger = logging.getLogger(__name__)
 
@@ -79,7 +82,7 @@ async def run_maintenance(context: Context, preserver: Preserver) -> None:
 
 def _create_change_event(context: Context) -> asyncio.Event:
     changed = asyncio.Event()
-    context.catalog.subscribe(lambda *_: changed.set())
+    context.catalog.subscribe(lambda record_type, *_: None if record_type in _REPORT_TYPES else changed.set())
     return changed
 
 

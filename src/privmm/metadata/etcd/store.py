@@ -84,6 +84,9 @@ class EtcdStore:
         async with self._router.limit_operation():
             return await self._read_revision()
 
+    async def get_member_revision(self) -> int:
+        return (await self._router.post_with_retries("kv/range", PROBE_READ, RangeReply)).header.revision
+
     @property
     def write_stall_s(self) -> float:
         return self.write_probe.stall_s

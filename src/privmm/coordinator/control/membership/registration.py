@@ -30,7 +30,8 @@ from privmm.runtime import run_until_stopped
 STARTUP_TIMEOUT_S = 4.0
 """How long a registered peer may refuse connections before it has accepted one."""
 RENEWAL_INTERVAL_S = 0.5
-"""Of the selected lease."""
+"""Of the selected lease, or its length over MAX_RENEWALS_PER_TTL if that is more."""
+MAX_RENEWALS_PER_TTL = 16
 IDLE_RENEWALS_PER_TTL = 4
 """Applies to the other, and while no job is unfinished, so that a lost registration discards no work."""
 RETRY_DELAY_S = 0.1
@@ -169,11 +170,12 @@ class Membership:
 
     async def _keep_lease(self, lease: Lease, is_idle: Callable[[], bool]) -> None:
         """Renewals usually wait for no write, which takes longer on a congested network."""
+        interval_s = max(RENEWAL_INTERVAL_S, lease.ttl_s / MAX_RENEWALS_PER_TTL)
         while True:
-            await asyncio.sleep(RENEWAL_INTERVAL_S)
+            await asyncio.sleep(interval_s)
             await self._catalog.wait_until(
                 lambda: lease is self.leases.select_lease() and not is_idle(),
-                lease.ttl_s / IDLE_RENEWALS_PER_TTL - RENEWAL_INTERVAL_S,
+                lease.ttl_s / IDLE_RENEWALS_PER_TTL - interval_s,
             )
             await _repeat_until_done(lease.refresh)
 
