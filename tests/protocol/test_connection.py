@@ -177,3 +177,15 @@ async def test_unsent_bytes_are_in_transit_unless_the_receive_window_is_closed()
             while True:
                 sender.send(bytes(1 << 20))
         await wait_until_async(lambda: connection.get_bytes_in_transit() == 0)
+
+
+@pytest.mark.parametrize(("size_bytes", "expected_modes"), [(1000, []), (116_000, [True, False])])
+async def test_a_large_payload_is_acknowledged_at_once_and_delays_later_acknowledgements(
+    size_bytes, expected_modes
+):
+    connection = RecordingConnection()
+    connection._tcp_socket = tcp_socket = mock.Mock()
+    connection.feed(encode_frame(messages.Piece(1), size_bytes) + bytes(size_bytes))
+    options = [call.args for call in tcp_socket.setsockopt.call_args_list]
+    modes = [value for *option, value in options if option == [socket.IPPROTO_TCP, socket.TCP_QUICKACK]]
+    assert modes == expected_modes and len(connection.received) == 1

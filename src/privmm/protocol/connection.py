@@ -255,7 +255,18 @@ class Connection(asyncio.BufferedProtocol, Generic[MessageT]):
         self._remaining_bytes -= size_bytes
         if not self._remaining_bytes and self._payload is not None and self.is_open:
             payload, self._payload = self._payload, None
+            if payload.nbytes > 2 * _TLS_RECORD_BYTES:
+                self._acknowledge_payload()
             self.receive_message(cast(Any, self._message), payload)
+
+    def _acknowledge_payload(self) -> None:
+        """Send a pending acknowledgement, and delay the next ones. Each costs the sender a packet's CPU time.
+
+        After an idle time, Linux would acknowledge every segment of the next payload.
+        """
+        if self._tcp_socket and not self.transport.is_closing():
+            for is_quick in (True, False):
+                self._tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, is_quick)
 
     def _parse_frames(self, stop: int) -> None:
         staging, start, needed_bytes = memoryview(self._staging), 0, 0
