@@ -134,7 +134,15 @@ async def test_remote_blocks_are_read_past_a_missing_one_and_delivered_in_order(
 async def test_blocks_in_shared_memory_leave_the_read_ahead_to_remote_ones(monkeypatch):
     model = StreamModel(monkeypatch, 40)
     await model.list_blocks({index: (index, "local" if index < 38 else "remote") for index in range(40)})
-    assert list(model.reads) == [0, 1, 38, 39]
+    assert list(model.reads) == [0, 1, 2, 38, 39]
+    model.task.cancel()
+
+
+async def test_small_local_blocks_are_read_many_at_once(monkeypatch):
+    monkeypatch.setattr(StreamModel, "HEIGHT", 1)
+    model = StreamModel(monkeypatch, 20)
+    await model.list_blocks({index: (index, "local") for index in range(20)})
+    assert len(model.reads) == 20
     model.task.cancel()
 
 

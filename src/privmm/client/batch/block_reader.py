@@ -36,8 +36,8 @@ _MIN_READ_AHEAD_BYTES = 4 * _MAX_RANGE_BYTES
 _GROWTH_FACTOR = 4
 _FRAME_COUNT, _HOST_FRAME_COUNT = 32, 4
 _MAX_READ_COUNT = 1024
-_SHARED_READ_COUNT = 2
-"""Of one product. Shared memory has no latency to hide, and earlier reads would leave the CPU's cache."""
+_SHARED_READ_COUNT = 3
+"""Of one product. They hide a busy shard's latency. With more, the rows leave the CPU's cache unused."""
 
 Rows = NDArray[np.int64]
 
@@ -158,7 +158,9 @@ class BlockReader(ChunkTransfer):
         await run_computation(out.nbytes, copy_out, frame)
 
     def _is_in_shared_memory(self, item: RowRange) -> bool:
-        return all(self._is_shared.get(block.chunks[0].holders[0]) for block in item.band)
+        """Small ranges count as remote, since only many at once hide the latency of their requests."""
+        addresses = (block.chunks[0].holders[0] for block in item.band)
+        return item.size_bytes >= _MAX_RANGE_BYTES // 4 and all(map(self._is_shared.get, addresses))
 
     async def _request_frame(self, chunk: Chunk, url: URL, headers: dict[str, str]) -> aiohttp.ClientResponse:
         address = chunk.holders[0]
