@@ -229,7 +229,7 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     compute_s = cell_counts * [item.task_macs / fleet.macs_per_second for item in workloads]
     upload_s = cell_counts * [item.piece_residue_count * s_per_residue for item in workloads]
     # By workload, side and fraction of the cells that a worker serves.
-    download_s = s_per_residue * np.array([_count_downloaded_residues(item) for item in workloads])
+    download_s = s_per_residue * _count_downloaded_residues(workloads)
     startup_s = download_s[:, :, 0].sum(axis=1) / job_counts
     is_dealt = np.array([item.paths.is_dealt for item in workloads])
     download_s[is_dealt] = download_s[is_dealt, :, -1:]  # A dealing serves every worker.
@@ -274,19 +274,24 @@ def estimate_workloads(workloads: Sequence[Workload], fleet: FleetSummary) -> li
     latency_s = (download_s[:, :, -1].sum(axis=1) + arithmetic_s + upload_s) / cell_counts
     tail_s = _TRUSTED_TAIL_TASK_COUNT * latency_s / job_counts
     estimates = []
-    for index, workload in enumerate(workloads):
+    # Python's floats are several times as fast as NumPy's scalars.
+    rows = np.c_[
+        link_s[:, -1], arithmetic_s, worker_s[:, 0, -1], tail_s, healthy_s, swinging_s, degraded_s
+    ].tolist()
+    for workload, usage, (transfer_s, task_s, full_s, end_s, *times_s) in zip(
+        workloads, usages, rows, strict=True
+    ):
         # Where processors are the limit, every worker gets every reused share. A slow one must have the time.
         reused_count = sum(side.residue_count for side in (workload.a, workload.b) if side.cell_count > 1)
-        transfer_s = max(link_s[index, -1], SLOWDOWN * reused_count * s_per_residue)
-        limit: Limit = "link" if transfer_s > arithmetic_s[index] and not is_dealt[index] else "compute"
-        times_s = healthy_s[index], swinging_s[index], degraded_s[index]
-        options = [_add_trusted_side(workload, fleet, usages[index], limit, times_s, tail_s[index])]
+        is_link_slow = max(transfer_s, SLOWDOWN * reused_count * s_per_residue) > task_s
+        limit: Limit = "link" if is_link_slow and not workload.paths.is_dealt else "compute"
+        options = [_add_trusted_side(workload, fleet, usage, limit, times_s, end_s)]
         # A dealing serves all workers at the price of a few, and later holders would get direct copies.
-        if not is_dealt[index]:
-            options.insert(0, _estimate_few_holders(workload, fleet, worker_s[index, 0, -1], tail_s[index]))
+        if not workload.paths.is_dealt:
+            options.insert(0, _estimate_few_holders(workload, fleet, full_s, end_s))
         best_s = min(item.healthy_s for item in options)
         best = min(options, key=lambda item: compute_cost(item, best_s, fleet, workload.job_count))
-        estimates.append(best._replace(worker_s=float(swinging_s[index])))
+        estimates.append(best._replace(worker_s=times_s[1]))
     return estimates
 
 
@@ -329,37 +334,41 @@ def _add_trusted_side(
     fleet: FleetSummary,
     usage: Usage,
     limit: Limit,
-    times_s: tuple[float, float, float],
+    times_s: Sequence[float],
     tail_s: float,
 ) -> Estimate:
     """`times_s` are those of the workers alone: healthy, swinging and degraded."""
     hostile_usage, extra_s = usage, 0.0
-    is_small = _count_product_bytes(workload) * workload.job_count < _MAX_SMALL_BATCH_BYTES
-    if workload.paths != DIRECT_PATHS and (fleet.data_path == "auto" or not is_small):
+    if workload.paths != DIRECT_PATHS and (
+        fleet.data_path == "auto"
+        or _count_product_bytes(workload) * workload.job_count >= _MAX_SMALL_BATCH_BYTES
+    ):
         hostile_usage = _add_sabotage(workload, fleet, usage)
         extra_s = get_peer_setup_time(fleet) / workload.job_count
     if fleet.shared_core_count:  # The roles then delay the shards too.
         extra_s += _get_role_cpu_time(usage, fleet) / fleet.shared_core_count
     # The jobs of the first matrix of side a need every share of side b, and the later ones need none.
-    total_s, count = extra_s * np.array([1, 1, 2]), workload.a_matrix_count
-    for weight, extra_bytes in (1, (count - 1) * usage.b_share_bytes), (count - 1, -usage.b_share_bytes):
-        trusted_s, hostile_s = (
-            _estimate_trusted_time(workload, fleet, item, extra_bytes) for item in (usage, hostile_usage)
-        )
-        total_s += weight / count * np.maximum(times_s, (trusted_s, trusted_s, hostile_s + tail_s))
-    healthy_s, swinging_s, degraded_s = total_s.tolist()
+    healthy_s, swinging_s, degraded_s, count = extra_s, extra_s, 2 * extra_s, workload.a_matrix_count
+    phases = (1, (count - 1) * usage.b_share_bytes), (count - 1, -usage.b_share_bytes)
+    for weight, extra_bytes in phases[:count]:
+        trusted_s = hostile_s = _estimate_trusted_time(workload, fleet, usage, extra_bytes)
+        if hostile_usage is not usage:
+            hostile_s = _estimate_trusted_time(workload, fleet, hostile_usage, extra_bytes)
+        healthy_s += weight / count * max(times_s[0], trusted_s)
+        swinging_s += weight / count * max(times_s[1], trusted_s)
+        degraded_s += weight / count * max(times_s[2], hostile_s + tail_s)
     return Estimate(limit, healthy_s, swinging_s, degraded_s, *usage[:4])
 
 
-def _count_downloaded_residues(workload: Workload) -> NDArray[np.float64]:
-    """Return what a worker downloads of each side for one job, to serve each fraction of the cells."""
-    a, b, counts = workload.a, workload.b, []
-    for side, other in ((a, b), (b, a)):
-        share_count = workload.cell_count * workload.job_count / side.cell_count
-        # If both sides are reused, a fraction x of the cells needs about sqrt(x) of each.
-        exponent = 1.0 if side.cell_count == 1 or other.cell_count == 1 else 0.5
-        counts.append(side.residue_count * np.maximum(_CELL_FRACTIONS**exponent, min(1.0, 1 / share_count)))
-    return np.array(counts)
+def _count_downloaded_residues(workloads: Sequence[Workload]) -> NDArray[np.float64]:
+    """Return what a worker downloads for one job, by workload, side and fraction of the cells served."""
+    sides = np.array([(item.a, item.b) for item in workloads])
+    residue_counts, use_counts = sides[:, :, :1], sides[:, :, -1:]
+    cell_counts = np.array([item.cell_count * item.job_count for item in workloads])[:, None, None]
+    # If both sides are reused, a fraction x of the cells needs about sqrt(x) of each.
+    exponents = np.where((use_counts > 1).all(axis=1, keepdims=True), 0.5, 1.0)
+    min_fractions = np.minimum(1.0, use_counts / cell_counts)
+    return np.asarray(residue_counts * np.maximum(_CELL_FRACTIONS**exponents, min_fractions))
 
 
 def _count_misplaced_residues(workload: Workload) -> float:
@@ -383,12 +392,13 @@ def _find_finish_times(
     times_s = np.hstack([worker_s[:, :, 1:].reshape(len(fractions), -1) for _, worker_s in classes])
     step_count = times_s.shape[1] // len(classes)
     weights = np.repeat([fraction / step_count for fraction, _ in classes], step_count)
-    return np.array(
-        [
-            np.interp(fraction, weights[order].cumsum(), row[order])
-            for fraction, row, order in zip(fractions, times_s, times_s.argsort(), strict=True)
-        ]
-    )
+    order, rows = times_s.argsort(), np.arange(len(fractions))
+    served = weights[order].cumsum(axis=1)
+    # This is np.interp for all rows at once.
+    after = (served <= fractions[:, None]).sum(axis=1).clip(1, len(weights) - 1)
+    start, stop = served[rows, [after - 1, after]]
+    start_s, stop_s = times_s[rows, order[rows, [after - 1, after]]]
+    return np.asarray(start_s + (stop_s - start_s) * ((fractions - start) / (stop - start)).clip(0, 1))
 
 
 def _get_role_cpu_time(usage: Usage, fleet: FleetSummary) -> float:

@@ -16,6 +16,7 @@ from privmm.field.primes import count_primes
 from privmm.planning import memory
 from privmm.planning.cost_model import (
     BYTES_PER_RESIDUE,
+    JOB_LATENCY_S,
     MAX_DEGRADED_RATIO,
     PROMISED_RATIO,
     S_PER_SHARE_BYTE,
@@ -438,15 +439,26 @@ def _get_penalty(candidate: _Candidate, estimate: Estimate, problem: Problem, fl
     if not (leaves_batch and problem.remaining_job_count):
         return penalty * _CODE_CHANGE_PENALTY ** max(change_count, leaves_batch)
     # At worst, the remaining jobs need all of the batch's shares again.
-    shard_rate = fleet.shard_bytes_per_second or 1 / S_PER_SHARE_BYTE
-    resend_s = problem.job_count * estimate.share_bytes / (fleet.shard_count * shard_rate)
+    resend_s = problem.job_count * estimate.share_bytes / _get_total_shard_rate(fleet)
     return penalty * (_MIN_GAIN_FACTOR + resend_s / (problem.remaining_job_count * estimate.swinging_s))
+
+
+def _get_total_shard_rate(fleet: FleetSummary) -> float:
+    return fleet.shard_count * (fleet.shard_bytes_per_second or 1 / S_PER_SHARE_BYTE)
 
 
 def _iterate_codes(transposed: bool, problem: Problem, fleet: FleetSummary) -> Iterator[Code]:
     a, b = problem.get_factors(transposed)
     minimum = get_min_recovery_threshold(a.mask_count, b.mask_count)
-    limits = {max(minimum, int(fraction * fleet.planned_count)) for fraction in _RECOVERY_FRACTIONS}
+    entry_count = problem.job_count * (problem.inner * (a.width + b.width) + a.width * b.width)
+    max_bytes = minimum * BYTES_PER_RESIDUE * problem.prime_count * entry_count
+    # If the smallest code moves its bytes this quickly, pricing the large ones takes longer than they save.
+    is_brief = max_bytes / _get_total_shard_rate(fleet) < JOB_LATENCY_S and _has_balanced_code(problem, fleet)
+    max_fraction = _BALANCED_RECOVERY_FRACTION if is_brief else 1
+    limits = {
+        max(minimum, int(min(fraction, max_fraction) * fleet.planned_count))
+        for fraction in _RECOVERY_FRACTIONS
+    }
     splits = set()
     for limit, columns in itertools.product(limits, range(1, min(b.width, _MAX_COLUMN_SPLITS) + 1)):
         for inner in _INNER_SPLITS:
