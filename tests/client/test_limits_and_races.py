@@ -81,7 +81,6 @@ def test_blocks_of_a_wide_product_download_each_chunk_about_once(harness, client
     assert 0 < sum(sizes_bytes) - whole_bytes < 1.1 * whole_bytes
 
 
-@expect_failure("stored_products_exceed_client_memory")
 def test_download_of_a_stored_product_fits_client_memory(harness, client, monkeypatch, tmp_path):
     harness.finishes_jobs, read_rows, sizes_bytes = True, Job._read_rows, []
 

@@ -60,6 +60,8 @@ class Job:
         self.score_settings = ScoreSettings()
         self.output_options = OutputOptions()
         """Set by a batch."""
+        self._download_limit_bytes = math.inf
+        """Set by a batch, for all blocks of a stored product: those in transit, and the caller's."""
         self._submitted_info = info
         self._connection = connection
         self._owner = owner  # Keeps the Client from being collected, which would close the connection.
@@ -335,8 +337,9 @@ class Job:
         self, manifest: Manifest, first_row: int = 0
     ) -> Generator[NDArray[np.int64], None, None]:
         pending: deque[Future[NDArray[np.int64]]] = deque()
+        max_block_bytes = int(min(MAX_BLOCK_BYTES, self._download_limit_bytes / (PREFETCH_BLOCK_COUNT + 2)))
         try:
-            for rows in split_rows(manifest, MAX_BLOCK_BYTES, first_row):
+            for rows in split_rows(manifest, max_block_bytes, first_row):
                 pending.append(self._connection.start(self._read_rows(manifest, rows)))
                 if len(pending) > PREFETCH_BLOCK_COUNT:
                     yield self._connection.wait(pending.popleft())

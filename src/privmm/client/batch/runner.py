@@ -352,6 +352,7 @@ class BatchRunner:
             for member, delivery in self._deliverer.deliver_job(product, job).items():
                 self._report_delivery(member, delivery)
 
+        job._download_limit_bytes = self._plan.options.client_memory / 2 / self._plan.options.download_count
         with self._budget.abort_on_error():
             self._budget.raise_if_aborted()
             if self._plan.options.consumer:
