@@ -10,6 +10,8 @@
 
 **Rejected.** A first fix refused rare IDs without a digit and without a used code. It missed `# Exported 2024-05-01`, and refused hexadecimal pseudonyms such as `fade`. A rare code alone, or an unusual ID alone, is common in real tables.
 
+**Cost.** For 3,000,000 shuffled cells, three alternated runs on a busy machine took 3.1, 3.3 and 3.7 CPU-seconds before and 3.3, 3.9 and 3.1 after as CSV. As Parquet they took 1.8, 1.2 and 2.6, and 2.3, 2.1 and 2.2.
+
 **Limit.** `Patient,Lab,Result` passes if the real IDs have only letters too. So does a footer other than a total that has a real code, as in a wide table, or one ID with several codes.
 
 **Tests.** `test_further_header_of_a_long_table_gets_no_score` in `tests/client/test_absent_names.py`; `test_row_that_shares_nothing_with_the_others_is_refused`, `test_patient_may_have_a_rare_code_or_an_unusual_id` and `test_rare_id_without_digits_may_have_only_unused_codes` in `tests/formats/test_long_tables.py`.
