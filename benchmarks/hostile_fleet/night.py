@@ -179,8 +179,8 @@ SHARED_CORES = Night(
     shard_memory_bytes=2816 << 20,
     memory_bytes=2794 << 20,
     disk_bytes=get_unpacked_size(12_200 * 10**6),
-    core_count=3.3,
-    shard_slowdown=0.9,
+    core_count=3.0,
+    shard_slowdown=1.15,
     core_speeds=(1.0, 1.0, 0.9, 1.0, 1.05, 1.05),
     slows_traffic=False,
     failover_at_s=1080.0,
@@ -190,10 +190,10 @@ SHARED_CORES = Night(
     reported_link_bytes_per_second=3e9,
     route_bytes_per_second=40e6,
     poll_period_s=0.2,
-    core_macs_per_second=150e9,
+    core_macs_per_second=130e9,
 )
 """Six Zen 5 machines of four cores, which also run the clients and the network's tunnel, with the night's
-faults. Stolen time and the control plane take 0.7 cores of each. See journal/simulated-night.md."""
+faults. Stolen time and the control plane take one core of each. See journal/simulated-night.md."""
 THIN_UPLINK = Night(
     5,
     4,
