@@ -166,3 +166,16 @@ def test_shard_of_the_night_opens_four_collected_cells(is_collected, expected_co
     )
     harness.advance()
     assert len(harness.scheduler.window.cells) == expected_count
+
+
+@pytest.mark.parametrize(("used_count", "expected_count"), [(1, 2), (6, 1)])
+def test_new_dealt_side_b_waits_while_those_in_use_and_in_transit_fill_the_memory(used_count, expected_count):
+    held = ["a-0", *(f"b{index}-0" for index in range(used_count))]
+    harness = create_harness(held=held, memory_bytes=8 * 800_000, disk_bytes=1 << 30)
+    for index in range(used_count + 2):
+        spec = build_spec(f"job{index}", a="a", b=f"b{index}", reused="ab", paths=DEALT_PATHS, group=(index,))
+        harness.send_event(events.StartJob(spec))
+    harness.advance()
+    assert len(set(harness.list_ordered_shares("w0"))) == expected_count
+    harness.deliver_shares()
+    assert len(set(harness.list_ordered_shares("w0"))) == 2

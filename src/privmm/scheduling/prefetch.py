@@ -178,6 +178,8 @@ class Prefetcher:
         workers = fleet.usable - shares.paused - self._satisfied
         for share, job in self._waves.items():
             lacking = workers - share.holders.held_or_pending
+            if lacking and self._would_evict_used_shares(share, job):
+                return NO_WORKERS
             if lacking and not self._is_wave_useless(share, job):
                 lacking &= self._get_wave_recipients(share)
                 # No wave waits for the link of a worker that is late or overdue.
@@ -189,6 +191,18 @@ class Prefetcher:
                 if not (workers := workers - (lacking - share.holders.held_or_pending)):
                     break
         return workers
+
+    def _would_evict_used_shares(self, share: Share, job: Job) -> bool:
+        """Whether a new dealt share of side b must wait, since the shares in use and in transit fill memory.
+
+        Workers would read those in use from their disks again and again, or lose those in transit.
+        """
+        if share.run or share.spec.side != "b" or not (self._shares.in_transit and self._is_dealt(job)):
+            return False
+        cells = (*self._window.incomplete, *self._window.early_cells.values())
+        shares = {cell.b for cell in cells if cell.b.holders.held} | self._shares.in_transit | {share}
+        size_bytes = sum(item.spec.resident_bytes for item in shares)
+        return size_bytes > tuning.ACTIVE_SHARE_MEMORY_FRACTION * self._fleet.pace.memory_bytes
 
     def _is_wave_useless(self, share: Share, job: Job) -> bool:
         """Whether a further wave of a dealt share would cost the shards more time than it gains."""

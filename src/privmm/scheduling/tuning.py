@@ -124,6 +124,8 @@ PACED_LOOKAHEAD_BLOCK_COUNT, PACED_BLOCK_COUNT = 2700, 1920
 LOOKAHEAD_CACHE_FRACTION = 0.6
 """Of a worker's cache. The rest keeps shares that later cells use again, which a longer lookahead would
 evict."""
+ACTIVE_SHARE_MEMORY_FRACTION = 0.9
+"""Of a worker's memory: the shares of side b in use, and all in transit. The rest is for stripes in use."""
 WAVE_QUORUM_FRACTION = 1 / 3
 """A wave starts once this fraction of its recipients has link capacity. It exceeds MALICIOUS_FRACTION, so
 malicious workers cannot start one, and is below the fraction at full speed, so slow ones cannot delay it."""
