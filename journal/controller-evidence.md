@@ -8,7 +8,7 @@ and it measured every timeout on its own clock, which a restart reset and an out
 ## Rule
 
 The cluster keeps the clocks in the controller's record, and `FleetClocks.advance` is the one function that moves them. A worker's clock runs only between reports at most 15 s apart,
-while a leader answers and a shard serves some worker. Its limit is 30 s, but the join timeout within 30 s of an outage: a time that was not observed, or in which several workers that had connected, and over a fifth, were unusable.
+while a leader answers. A connected worker's clock also needs a shard that serves some worker. Its limit is 30 s, but the join timeout within 30 s of an outage: a time that was not observed, or in which several workers that had connected, and over a fifth, were unusable.
 
 ## Options
 

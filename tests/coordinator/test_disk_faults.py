@@ -176,13 +176,15 @@ async def test_checkpoint_is_overwritten_in_place_and_synchronized(tmp_path, mon
         assert json.loads(synced_contents[-1])["current"] == list(cluster.store.get_checkpoint())
 
 
-async def restart_on_store(cluster, directory):
+async def restart_on_store(cluster, directory, releases_files=False):
     """Start on the SQLite file in `directory`, and collect a file. Return what the start has preserved."""
     [node] = cluster.nodes
     await wait_until_async(lambda: has_saved_checkpoint(cluster, node))
     await node.stop()
     await cluster.catalog.close()
     await cluster.store.close()
+    if releases_files:
+        (node.chunk_directory / "state" / "preserved.txt").unlink()
     directory.mkdir(exist_ok=True)
     cluster.store = SqliteStore(directory / "metadata.sqlite")
     cluster.catalog = Catalog(cluster.store)
@@ -237,6 +239,31 @@ async def test_deletion_in_the_former_store_spares_a_matrix_restored_on_the_pres
         await check_matrix(cluster, node, "m")
         await cluster.write_record(MatrixRecord, "m", None)
         await wait_until_async(lambda: list_owners(cluster) == {"later"})
+
+
+@pytest.mark.parametrize("cause", ["upload", "release", "third store"])
+async def test_returned_store_deletes_no_file_that_another_store_uses(tmp_path, cause):
+    async with ChunkCluster(tmp_path, 1, with_maintenance=True) as cluster:
+        [node], old_directory = cluster.nodes, tmp_path / "old"
+        await create_matrix(cluster, "m")
+        old_directory.mkdir()
+        for path in tmp_path.glob("metadata.sqlite*"):
+            await cluster.store._run_in_thread(lambda path=path: shutil.copy(path, old_directory))
+        await create_matrix(cluster, "later")
+        await restart_on_store(cluster, old_directory)
+        if cause == "third store":
+            directories = tmp_path / "empty", tmp_path, old_directory
+        else:
+            directories = tmp_path, old_directory, tmp_path
+        if cause != "release":
+            await create_matrix(cluster, "stray")
+        await restart_on_store(cluster, directories[0], releases_files=cause == "release")
+        await restart_on_store(cluster, directories[1])
+        await cluster.write_record(MatrixRecord, "m", None)
+        await write_obsolete_chunk(cluster, "orphan")
+        await wait_until_async(lambda: "orphan" not in list_owners(cluster))
+        await restart_on_store(cluster, directories[2])
+        await check_matrix(cluster, node, "m")
 
 
 async def test_upgrade_preserves_nothing_if_the_store_knows_the_coordinator(tmp_path):

@@ -101,12 +101,15 @@ def test_lost_chunk_of_an_upload_is_a_transient_failure(monkeypatch):
         assert raised.value.kind.is_transient
 
 
-def test_cluster_directory_passes_no_abandoned_policy_to_new_machines(run_cli):
+@pytest.mark.parametrize("uses_second_profile", [False, True])
+def test_cluster_directory_passes_no_abandoned_policy_to_new_machines(run_cli, uses_second_profile):
     with start_cluster(0, 1) as cluster:
         options, [node] = ("-d", cluster.data_directory), cluster.coordinators
         for name in ("alice", "bob"):
             enroll_node(run_cli, cluster, "client", name)
             run_cli("credential", "revoke", "client", name, *options)
+        if uses_second_profile:
+            options += "--profile", enroll_node(run_cli, cluster, "client", "carol", "--role", "operator")
         run_cli("cluster", "set-policy", "--max-holder-ratio", 1.5, "--allow-weaker", *options)
         saved = load_access_state(node.config.credential_directory / AUTHORITY_FILE_NAME)
         checker = VersionChecker(node.config, None)

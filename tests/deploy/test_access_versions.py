@@ -10,7 +10,9 @@ import privmm
 from privmm.deploy.credentials.tokens import decode_token
 from privmm.deploy.enrollment import join_cluster
 from privmm.deploy.local.nodes import Node
+from privmm.metadata.access_records import HISTORY_NAME, AccessHistoryRecord
 from privmm.protocol import access_versions
+from tests.api.harness import Harness
 from tests.cluster.support import check_result, list_events, start_cluster
 from tests.deploy.helpers import enroll_node, send_request
 from tests.deploy.test_image_restore import save_images
@@ -125,8 +127,10 @@ def test_client_with_a_read_only_profile_remembers_the_version(run_cli, tmp_path
 
 def test_new_token_suspends_restored_coordinators_until_the_confirmation(run_cli):
     with start_cluster(0, 1) as cluster:
-        client, options = cluster.connect(), ("-d", cluster.data_directory)
-        alice = enroll_node(run_cli, cluster, "client", "alice", "--role", "operator")
+        alice, bob = (
+            enroll_node(run_cli, cluster, "client", name, "--role", "operator") for name in ("alice", "bob")
+        )
+        client, options = privmm.Client.from_file(bob), ("-d", cluster.data_directory)
         save_images(cluster)
         run_cli("cluster", "set-policy", "-T", 3, "--profile", alice, *options)
         restore_images(cluster)
@@ -161,3 +165,15 @@ def test_backup_resumes_new_machines_unless_it_lacks_a_change(has_later_change):
         assert is_suspended(client) == has_later_change
         client.confirm_access()
         assert client.list_matrices() == [matrix]
+
+
+@pytest.mark.parametrize("is_same_cluster", [True, False])
+def test_restore_takes_the_horizon_only_from_a_backup_of_its_own_cluster(tmp_path, is_same_cluster):
+    key, history = (AccessHistoryRecord, HISTORY_NAME), AccessHistoryRecord(numbers={"b": 9}, horizon=5)
+    reported = AccessHistoryRecord(lost_numbers={"idle": 3, "b" if is_same_cluster else "c": 4})
+    with Harness(tmp_path / "old", 1) as old, Harness(tmp_path / "new", 1) as new:
+        old.run(old.catalog.transact({}, {key: history}))
+        old.connect().create_backup(tmp_path / "backup")
+        new.run(new.catalog.transact({}, {key: reported}))
+        new.connect().restore_backup(tmp_path / "backup")
+        assert is_suspended(new.connect()) != is_same_cluster

@@ -33,7 +33,7 @@ class World:
         self.clocks, self.serials, self.connected_names = FleetClocks(), Counter(), set()
         self.compile_s, self.offline_names, self.can_report = 0, set(), True
         """A worker uses its token `compile_s` before it connects. An offline one is healthy, but cut off."""
-        self.stops, self.token_times = [], {}
+        self.stops, self.token_times, self.has_shard = [], {}, True
 
     @property
     def usable_names(self):
@@ -89,11 +89,12 @@ class World:
             self.usable_names if self.is_settled else set(),
             {"recovery_threshold": 0} | self.demand,
         )
+        usable_names, waiting_names = (usable_names, set()) if self.has_shard else (set(), usable_names)
         self.clocks = self.clocks.advance(
             self.now,
-            is_idle=not (demand.pop("has_running_batch", False) or demand["job_count"]),
+            busy_at=self.now if demand.pop("has_running_batch", False) or demand["job_count"] else 0,
             is_observable=self.is_settled,
-            unusable_serials=[serials[name] for name in serials.keys() - usable_names],
+            unusable_serials=[serials[name] for name in serials.keys() - usable_names - waiting_names],
             lost_count=len(serials.keys() & self.connected_names - usable_names),
             key_count=len(serials),
         )
@@ -106,6 +107,7 @@ class World:
                 name in self.connected_names,
                 self.clocks.unusable_s.get(serials.get(name), 0),
                 self.now - self.token_times[name],
+                name in waiting_names,
             )
             for name, has_key in self.keys.items()
         ]
@@ -376,3 +378,13 @@ def test_restarting_worker_neither_shields_a_dead_machine_nor_shares_its_fate():
         world.offline_names = set()
         world.advance(17)
     assert world.terminations == {"w-0": 1}
+
+
+def test_shard_outage_replaces_only_the_machine_that_vanished():
+    world = start_world()
+    world.has_shard, world.list_names = False, set
+    world.advance(300)
+    assert not world.stops
+    del world.machines["w-2"]
+    world.advance(20)
+    assert [stop.name for stop in world.stops] == ["w-2"] and len(world.machines) == 10

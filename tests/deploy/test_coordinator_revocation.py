@@ -13,8 +13,9 @@ from privmm.config import EtcdConfig
 from privmm.coordinator.control.access.deferred_revocations import select_replayable_revocations
 from privmm.deploy.etcd.recovery import load_revoked_names
 from privmm.deploy.fleet import send_revocations
+from privmm.metadata.access_records import DeferredRevocationRecord
 from privmm.metadata.access_state import load_revocations
-from privmm.metadata.records import MatrixRecord, RetirementRecord, RevocationRecord
+from privmm.metadata.records import MatrixRecord, RetirementRecord, RevocationRecord, SeenCoordinatorRecord
 from privmm.protocol.identity import load_identity
 from privmm.protocol.operations_api import ReplicationInfo, Revocation
 from privmm.protocol.revocation_checks import find_revocation_conflict
@@ -231,3 +232,36 @@ def test_api_refuses_to_revoke_every_stopped_holder_of_a_chunk():
         serials = [load_identity(node.config.credential_directory).serial for node in nodes[2:]]
         with pytest.raises(privmm.InvalidInputError):
             client.revoke_certificates(list(map(Revocation, serials)))
+
+
+@pytest.mark.parametrize(
+    ("running_host_count", "stopped_names", "deferred_names", "is_stored"),
+    [
+        (1, "", "de", False),
+        (1, "", "d", False),
+        (1, "s", "d", False),
+        (2, "s", "d", False),
+        (2, "", "d", True),
+    ],
+)
+def test_deferred_revocation_waits_for_a_quorum_of_registered_hosts(
+    tmp_path, running_host_count, stopped_names, deferred_names, is_stored
+):
+    with Harness(tmp_path / "harness", 2) as harness:
+        config = harness.nodes[0].config
+        revocations = [Revocation(name, "coordinator", name) for name in deferred_names]
+        seen = SeenCoordinatorRecord(endpoint=config.endpoint)
+        seen_names = stopped_names and stopped_names + deferred_names
+        writes = {(SeenCoordinatorRecord, name): seen for name in seen_names} | {
+            (DeferredRevocationRecord, item.name): DeferredRevocationRecord(revocations=frozenset([item]))
+            for item in revocations
+        }
+        harness.run(harness.catalog.transact({}, writes))
+        names = [node.config.name for node in harness.nodes[:running_host_count]]
+        members = dict.fromkeys([*names, *stopped_names, *deferred_names], config.endpoint)
+        config = replace(config, etcd=EtcdConfig(credential_directory=tmp_path, members=members))
+
+        async def select_revocations():
+            return select_replayable_revocations(config, harness.catalog, revocations)
+
+        assert harness.run(select_revocations()) == (revocations if is_stored else [])

@@ -251,13 +251,33 @@ def test_late_retry_of_a_report_succeeds_and_a_takeover_keeps_the_clocks(tmp_pat
             request(reports[1])
 
 
-def test_controller_sees_no_offline_worker_while_no_shard_serves_any(tmp_path, monkeypatch):
+def test_only_disconnection_counts_against_a_worker_while_no_shard_serves_any(tmp_path, monkeypatch):
     monkeypatch.setattr(provisioning, "RECONNECTION_PERIOD_S", 0)
     with Harness(tmp_path / "harness", 1) as harness:
         request = partial(harness.connect()._connection.request, "POST", CONTROLLER_PATH, FleetView)
-        for is_usable in (True, False):
-            harness.nodes[0].telemetry.workers = {"w": WorkerReport("w", 1, 1, 1, is_usable=is_usable)}
-            assert request(ControllerReport("a", 3, True)).is_settled == is_usable
+        report = ControllerReport("a", 3, True)
+        request(report)
+        for name in ("connected", "offline"):
+            create_token(harness.connect(), name, 600, "a")
+        for has_shard in (True, False):
+            harness.nodes[0].telemetry.workers = {
+                "connected": WorkerReport("connected", 1, 1, 1, is_usable=False),
+                "other": WorkerReport("other", 1, 1, 1, is_usable=has_shard),
+            }
+            view = [request(report) for _ in range(2)][-1]
+            states = {item.name: (item.unusable_s > 0, item.is_waiting_for_shard) for item in view.workers}
+            assert view.is_settled
+            assert states == {"connected": (has_shard, not has_shard), "offline": (True, False)}
+
+
+def test_job_between_two_reports_restarts_the_idle_time(cluster):
+    client = cluster.connect()
+    request = partial(client._connection.request, "POST", CONTROLLER_PATH, FleetView)
+    request(report := ControllerReport("a", 0, True))
+    matrix = client.upload([[1]])
+    submitted_at = time.time()
+    client.submit(matrix, matrix).cancel()
+    assert request(report).idle_s <= time.time() - submitted_at
 
 
 def test_controller_exits_when_its_credential_is_refused(cluster, run_cli, start_cli):

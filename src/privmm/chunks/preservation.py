@@ -94,13 +94,14 @@ class Preserver:
             is_upgrade = not saved.has_deletion_records
         if is_known_store:
             self.chunk_ids |= file_ids & self._preserved.saved_ids
-        elif saved and self._absent_checkpoint and await store.includes_checkpoint(self._absent_checkpoint):
-            # The former store has returned. Its deletions prove nothing about the other store's files.
-            self.chunk_ids |= file_ids - self._index.references.keys()
+        elif saved and saved.absent and await store.includes_checkpoint(saved.absent):
+            # Either store may be the right one, so this one gets only the files that the other did not use.
+            self.chunk_ids |= file_ids - (self._unreferenced.saved_ids & self._index.references.keys())
             self._absent_checkpoint = saved.current
-        else:
+        else:  # With a third store, no list shows which files both of the others use.
             self.chunk_ids |= file_ids
-            self._absent_checkpoint = self._absent_checkpoint or (saved.current if saved else _NO_CHECKPOINT)
+            is_third_store = self._absent_checkpoint is not None
+            self._absent_checkpoint = saved.current if saved and not is_third_store else _NO_CHECKPOINT
         # An earlier version has left no proof of the deletions that this disk has yet to apply.
         released_ids = file_ids if is_upgrade else file_ids & self._unreferenced.saved_ids
         self.released_ids = released_ids - self.chunk_ids - self._index.references.keys()

@@ -93,9 +93,10 @@ class Target:
 
     def connect(self) -> "Client":
         from privmm.client import Client
+        from privmm.deploy.deployment import share_access_versions
 
         client = Client(self.load_config(), retry_timeout_s=self.retry_timeout_s)
-        client._connection.transport.access_versions.add_directory(self.directory / "authority")
+        share_access_versions(client._connection.transport.access_versions, self.directory)
         return client
 
 

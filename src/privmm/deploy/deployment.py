@@ -126,6 +126,12 @@ def get_profile_path(cluster_directory: Path) -> Path:
     return get_config_path(get_node_directory(cluster_directory, "client", DEFAULT_CLIENT_NAME), "client")
 
 
+def share_access_versions(store: AccessVersionStore, cluster_directory: Path) -> None:
+    """Add the directories whose versions new credentials inherit. Every command must update all of them."""
+    store.add_directory(cluster_directory / "authority")
+    store.add_directory(get_profile_path(cluster_directory).parent / CREDENTIAL_DIRECTORY)
+
+
 def _omit_none(**fields: object) -> dict[str, Any]:
     return {key: value for key, value in fields.items() if value is not None}
 
@@ -403,9 +409,8 @@ class Deployment:
         revocations.write_revocations(state, (path / CREDENTIAL_DIRECTORY for path in directories))
 
     def load_access_versions(self) -> list[str]:
-        """Return those that commands in this directory, and clients with its first profile, have seen."""
         store = AccessVersionStore(self.authority.directory)
-        store.add_directory(get_profile_path(self.directory).parent / CREDENTIAL_DIRECTORY)
+        share_access_versions(store, self.directory)
         return sorted(store.load_versions())
 
     def write_config(self, role: Role, name: str, node_directory: Path, **defaults: Any) -> None:

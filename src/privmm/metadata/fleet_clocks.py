@@ -22,20 +22,23 @@ class FleetClocks(msgspec.Struct, frozen=True, kw_only=True):
         self,
         now: float,
         *,
-        is_idle: bool,
+        busy_at: float,
         is_observable: bool,
         unusable_serials: Collection[str],
         lost_count: int,
         key_count: int,
     ) -> "FleetClocks":
-        """Only time that reports cover counts. `lost_count` of the unusable workers had connected."""
+        """Only time that reports cover counts. `lost_count` of the unusable workers had connected.
+
+        `busy_at` is when the cluster last had work, which is `now` while it has any.
+        """
         elapsed_s = max(0.0, now - self.reported_at)
         is_continuous = is_observable and elapsed_s <= MAX_REPORT_GAP_S
         is_outage = not is_continuous or lost_count > max(1, _OUTAGE_FRACTION * key_count)
         idle_s = 0.0 if self.idle_s is None else self.idle_s + min(elapsed_s, MAX_REPORT_GAP_S)
         return FleetClocks(
             reported_at=now,
-            idle_s=idle_s if is_idle else None,
+            idle_s=min(idle_s, now - busy_at) if busy_at < now else None,
             unusable_s={
                 serial: self.unusable_s[serial] + elapsed_s * is_continuous
                 if serial in self.unusable_s

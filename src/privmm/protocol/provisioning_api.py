@@ -72,6 +72,8 @@ class ManagedWorker(Reply, frozen=True):
     has_connected: bool = False
     unusable_s: float = 0.0
     token_age_s: float = 0.0
+    is_waiting_for_shard: bool = False
+    """Whether it is connected to the scheduler while no shard serves any worker."""
 
 
 class FleetView(Reply, frozen=True, kw_only=True):
@@ -85,7 +87,7 @@ class FleetView(Reply, frozen=True, kw_only=True):
     max_new_name_count: int
     """How many names other than `counted_names` the credential's limit admits."""
     is_settled: bool
-    """False in a failover, and while no shard serves any worker. Running workers then seem unusable."""
+    """False in a failover. Running workers then seem unusable."""
     idle_s: float | None = None
     outage_age_s: float = 0.0
     """These, and each worker's `unusable_s`, are those of `FleetClocks`."""

@@ -9,7 +9,7 @@ from privmm.coordinator.api.credentials import index_coordinator_serials
 from privmm.coordinator.api.matrices import list_visible_matrices
 from privmm.coordinator.api.routing import Call, NotFoundError, RouteTable
 from privmm.coordinator.control.access.exclusions import append_audit_record
-from privmm.coordinator.control.access.history import merge_history
+from privmm.coordinator.control.access.history import merge_history, read_history
 from privmm.coordinator.control.access.policy import combine_policies, store_policy_record
 from privmm.coordinator.control.access.state_file import add_provisioned_worker, store_exclusions
 from privmm.coordinator.control.access.worker_keys import is_own_cutoff
@@ -162,8 +162,10 @@ async def restore_records(call: Call, backup_id: str, body: RestoreEntries) -> N
         for (_, name), record in records.items():
             if isinstance(record, PolicyRecord):
                 _merge_policy(transaction, record, call.actor)
-            elif isinstance(record, AccessHistoryRecord):  # Another cluster's horizon would hide losses.
-                merge_history(transaction, AccessHistoryRecord(numbers=record.numbers))
+            elif isinstance(record, AccessHistoryRecord):
+                # Another cluster's horizon would hide losses. A reported version is of this cluster.
+                is_own = record.numbers.keys() & read_history(transaction).lost_numbers.keys()
+                merge_history(transaction, record if is_own else AccessHistoryRecord(numbers=record.numbers))
             elif isinstance(record, ProvisionedWorkerRecord):
                 # The fleet of another authority's provisioner is not that of its namesake here.
                 if record.provisioner_serial == derive_name_serial(

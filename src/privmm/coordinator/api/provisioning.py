@@ -205,22 +205,23 @@ async def report_controller(call: Call, body: ControllerReport) -> FleetView:
         call.request[IDENTITY_KEY].max_worker_count,
     )
     keys = {name: item.serial for name, item in managed.items() if item.has_live_key(catalog, now)}
-    unusable_serials = {serial for name, serial in keys.items() if name not in usable_names}
+    # While no worker is usable the shards may be at fault, so only a disconnection counts against a machine.
+    waiting_names = set() if usable_names else {worker.name for worker in workers if worker.state == "active"}
+    unusable_keys = {name: serial for name, serial in keys.items() if name not in usable_names}
     connected_serials = {worker.serial for worker in workers}
     job_count = status.job_counts["queued"] + status.job_counts["running"]
     has_running_batch = any(batch.state == "running" for batch in status.batches)
     is_settled = (
         any(node.is_leader for node in status.coordinators)
         and started_at > call.api.context.membership.epoch_observed_at + RECONNECTION_PERIOD_S
-        and (bool(usable_names) or not status.worker_counts["active"])
     )
     advance_clocks = partial(
         FleetClocks.advance,
         now=now,
-        is_idle=not (job_count or has_running_batch),
+        busy_at=now if job_count or has_running_batch else call.api.workload.busy_at,
         is_observable=is_settled,
-        unusable_serials=unusable_serials,
-        lost_count=len(unusable_serials & connected_serials),
+        unusable_serials=[serial for name, serial in unusable_keys.items() if name not in waiting_names],
+        lost_count=len(connected_serials.intersection(unusable_keys.values())),
         key_count=len(keys),
     )
     clocks = await _renew_lease(call, body, advance_clocks)
@@ -234,6 +235,7 @@ async def report_controller(call: Call, body: ControllerReport) -> FleetView:
                 item.serial in connected_serials,
                 clocks.unusable_s.get(item.serial, 0.0),
                 now - item.issued_at,
+                name in waiting_names,
             )
             for name, item in managed.items()
         ],

@@ -167,8 +167,8 @@ class FleetState:
             if machine.launched_at is not None:
                 self._join_durations_s.append(now - machine.launched_at)
             machine.launched_at, machine.failure_count, machine.join_timeout_count = None, 0, 0
-        if worker.is_usable or not view.is_settled:  # Whatever the list says: it may be truncated.
-            machine.usable_at = now
+        if worker.is_usable or worker.is_waiting_for_shard or not view.is_settled:
+            machine.usable_at = now  # Whatever the list says: it may be truncated.
             return None
         if machine.must_be_listed and is_current and not is_listed and self._listed_at > machine.usable_at:
             return "gone"

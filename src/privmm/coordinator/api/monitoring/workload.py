@@ -41,9 +41,12 @@ class WorkloadMeter:
         """Of the jobs, by batch ID."""
         self._batches: dict[str, BatchMeter] = {}
         self._finished_macs = 0.0
+        jobs = catalog.get_all(JobRecord)
+        self.busy_at = max((job.finished_at or 0.0 for job in jobs.values()), default=0.0)
+        """When a job last ended or a batch last ran."""
         self._macs, self._bottlenecks = Series(time.time()), BottleneckMeter()
         self._update_batches(time.time())
-        for name, job in catalog.get_all(JobRecord).items():
+        for name, job in jobs.items():
             self._observe_change(JobRecord, name, job)
         catalog.subscribe(self._observe_change)
         self._measure_jobs(get_telemetry() if self.running_jobs else Telemetry())
@@ -131,6 +134,7 @@ class WorkloadMeter:
             batch = self._batches[status.id] = previous.get(status.id) or BatchMeter(status)
             jobs = [job for job in self.running_jobs.values() if job.record.batch_id == status.id]
             batch.add_sample(now, status, jobs)
+            self.busy_at = now
 
     def _observe_change(self, record_type: type[Record], name: str, record: Record | None) -> None:
         if record_type is not JobRecord:
@@ -158,4 +162,5 @@ class WorkloadMeter:
 
     def _remove_job(self, job: MeasuredJob) -> None:
         del self._jobs[job.record.id]
+        self.busy_at = time.time()
         self._unfinished_macs -= Counter({job.record.batch_id: job.mac_count - job.computed_macs})

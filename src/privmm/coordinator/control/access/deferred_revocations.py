@@ -44,26 +44,30 @@ def select_replayable_revocations(
 ) -> list[Revocation]:
     """Return those of a file's or a replica's `revocations` that this store can take without losing data.
 
-    A store that went back may rely on coordinators that were replaced later.
+    A store that went back may rely on coordinators that were replaced later. A coordinator whose revocation
+    is deferred may vote before it has registered, and only registered ones can replace it.
     """
     index, member_names = get_chunk_index(catalog), list_coordinator_names(catalog)
     names = {item.name for item in revocations + list_revocations(catalog) if item.role in COORDINATOR_ROLES}
     listed_names = config.etcd.members if config.etcd else {}
-    retiring_voter_names = {
-        name
-        for name, record in catalog.get_all(RetirementRecord).items()
-        if listed_names and not record.is_member_removed and not catalog.get(ErasureRecord, name)
-    }
-    names &= member_names.union(index.chunk_ids_by_holder, retiring_voter_names)
+    retirements = catalog.get_all(RetirementRecord)
+    deferred_names = set(catalog.get_all(DeferredRevocationRecord))
+    removed_names = {name for name, record in retirements.items() if record.is_member_removed}
+    voter_names = deferred_names.intersection(listed_names).union(retirements if listed_names else ())
+    voter_names -= removed_names.union(catalog.get_all(ErasureRecord))
+    names &= member_names.union(index.chunk_ids_by_holder, voter_names)
     chunks = (index.get_chunk(key) for name in names for key in index.chunk_ids_by_holder.get(name, ()))
     # `etcd.members` may lack added hosts, and etcd's own list rejoining ones, so any of `names` may vote.
     host_names = member_names.intersection(listed_names) | names if listed_names else set()
     if len(names) == 1:
         host_names = set(listed_names)
+    unavailable_names = set(names)
+    if names & deferred_names:
+        unavailable_names |= (member_names | host_names) - catalog.get_all(CoordinatorRecord).keys()
     is_required = (
         (len(names) > 1 and any(chunk and names.issuperset(chunk.holders) for chunk in chunks))
-        or len(member_names - names) < 2
-        or (bool(host_names) and 2 * len(host_names - names) <= len(host_names))
+        or len(member_names - unavailable_names) < 2
+        or (bool(host_names) and 2 * len(host_names - unavailable_names) <= len(host_names))
     )
     omitted = {
         item

@@ -1,0 +1,15 @@
+# A second operator's `set-policy` left the abandoned policy in `revocations.json`
+
+**Found by** a tester, a model. 0.4.0 has it too: [the earlier fix](stale_version_stops_new_coordinators.md) was incomplete.
+
+**Symptom.** T was lowered with a second operator's profile. Coordinators that were set up again from the cluster directory exited, or silently returned to the old T.
+
+**Cause.** New credentials inherited the versions of `authority/` and of the first profile. A command updated those of `authority/` and of its own profile.
+
+**Fix.** `share_access_versions` names the directories once, for both.
+
+**Changed test.** `test_new_token_suspends_restored_coordinators_until_the_confirmation` used the first profile as a client that had not seen the change. It now enrolls one.
+
+**Open.** By reading, an idle client's old version still raises a deliberately lowered T if it reaches new coordinators before the restore. That direction weakens no privacy, and repeating `set-policy` ends it.
+
+**Test.** `test_cluster_directory_passes_no_abandoned_policy_to_new_machines` in `tests/deploy/test_access_changes.py`.
