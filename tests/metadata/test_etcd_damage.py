@@ -14,7 +14,7 @@ import msgspec
 import pytest
 
 from privmm.deploy.coordinator import open_store
-from privmm.deploy.etcd import process
+from privmm.deploy.etcd import process, recovery
 from privmm.deploy.etcd.directory import REMOVED_POSITION, UNREADABLE_POSITION, MemberDirectory
 from privmm.deploy.etcd.member import HostedMember
 from privmm.deploy.etcd.reconfiguration import Reconfigurator
@@ -131,6 +131,24 @@ async def test_false_alarm_on_every_member_does_not_stop_a_cold_start(cluster, m
     monkeypatch.setattr("privmm.deploy.etcd.replay.compute_digest", report_damage)
     await asyncio.gather(*map(cluster.open_store, cluster.members))
     assert (await cluster.open_catalog("later")).get(ExclusionRecord, "worker") == RECORD
+
+
+async def test_false_alarm_during_a_poll_does_not_stop_a_cold_start(cluster, monkeypatch, caplog):
+    """Replies from before the alarms show intact peers. A majority must not withdraw in their favor."""
+    poll_peers = recovery.poll_peers
+
+    def count_alarms():
+        return sum(record.msg == "etcd_database_damaged" for record in caplog.records)
+
+    async def poll_peers_until_alarms(gateway, urls, own_state=None):
+        peers = await poll_peers(gateway, urls, own_state)
+        ranks = [peer.rank for peer in peers.values() if isinstance(peer, recovery.WaitingState)]
+        if own_state and len(ranks) == 2 and own_state.rank < max(ranks):
+            await wait_until_async(lambda: count_alarms() >= 3)
+        return peers
+
+    monkeypatch.setattr(recovery, "poll_peers", poll_peers_until_alarms)
+    await test_false_alarm_on_every_member_does_not_stop_a_cold_start(cluster, monkeypatch)
 
 
 async def test_joining_member_keeps_its_log_if_the_copy_is_corrupt(cluster):

@@ -234,6 +234,8 @@ class StartElection:
         while True:
             started_at = time.monotonic()
             self._state = replace(self._state, recovery_request=self._directory.read_recovery_request())
+            # Replies may predate an alarm during the poll, and so also the peers' own alarms.
+            is_unfit = self._fails_as_seed or self._state.is_damaged
             peers = await poll_peers(self._gateway, self._get_peer_urls(), self._state)
             # A revoked member never starts again. It counts as an unreadable log, as it does while it waits.
             revoked_member_names -= self._valid_names
@@ -256,7 +258,7 @@ class StartElection:
             for name in (name for name, peer in peers.items() if peer != "unreachable"):
                 self._reached_at[name] = now
                 self._required_names.add(name)
-            self._withdraw_unfit_log(waiting, request)
+            self._withdraw_unfit_log(waiting, request, is_unfit)
             for state in waiting:
                 if state.name not in self._revoked_names | stopped_names:
                     self._observe_state(state)
@@ -372,7 +374,9 @@ class StartElection:
             names += sorted(stopped_names)
         return names
 
-    def _withdraw_unfit_log(self, waiting: list[WaitingState], request: RecoveryRequest | None) -> None:
+    def _withdraw_unfit_log(
+        self, waiting: list[WaitingState], request: RecoveryRequest | None, is_unfit: bool
+    ) -> None:
         """Withdraw this log if a majority, or else the member with `request`, has another cluster's. Do the
         same if its database is damaged or etcd does not start on it, and a majority, or the member with
         `request`, has an intact log.
@@ -388,7 +392,6 @@ class StartElection:
         is_foreign = chosen_ids and self._state.cluster_id not in (0, *chosen_ids)
         intact_names = {state.name for state in waiting if state.is_intact}
         readable_count, is_overruled = len(intact_names), request and request.requester_name in intact_names
-        is_unfit = self._fails_as_seed or self._state.is_damaged
         if is_foreign or (is_unfit and (is_overruled or 2 * readable_count > self._state.member_count)):
             self._state = replace(self._state, position=UNREADABLE_POSITION, cluster_id=0)
         elif (
