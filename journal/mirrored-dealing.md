@@ -19,7 +19,7 @@ The micro-kernel adds 2.3e11 multiply-adds a second of depth here, and reducing,
 | projections | one read of the coefficients | 0.1 | 0.2 | the same |
 | TLS | 2.37 GB | 0.3 | about 1 | the same |
 | the kernel's sends, on loopback | | | 0.8 | 0.7 |
-| **the whole distributor** (`benchmarks/dealing_shard.py`, single runs) | | | **9.6** | **7.3**, with the first two changes below |
+| **the whole distributor** (`benchmarks/dealing_shard.py`, four alternated runs at a higher load) | | | **11.7, 11.2, 10.7, 10.5** | **8.8, 8.9, 8.7, 8.3** |
 
 The results' kernels were measured too: pads 4.3 to 5.7 against a floor of 3.8, CRT 0.8 to 1.2, the end-to-end check 0.6, Freivalds' test 0.3, checksums 0.2 and the copy for the client 0.35. None changed.
 
@@ -46,6 +46,7 @@ z moved from the highest exponents to the lowest, since a dealer at c would othe
 - **Pads in two halves of depth 100**, to fit the L1 cache: 5.6 to 6.0 against 5.2 to 5.4.
 - **CRT in 16-bit limbs** with `vpdpwssd`, for under half the instructions by my count: 0.84 against 0.83. Not kept.
 - **TLS slices of 16, 32 and 128 KiB** took 0.47, 0.44 and 0.60 s a GB against 0.46, and a kept output BIO 0.40. The bindings cannot share one BIO among connections.
+- **Tiles of twice the size again.** A first series showed a gain of an eighth. A second had 7.1, 7.5, 7.8 and 5.8 against 6.0, 6.6, 7.3 and 7.6, and they need 90 MB more for each encoder. Not kept.
 - **One encoder, so that dealings finish in turn.** The simulated night had 9 jobs after 160 s either way.
 - **Half the spare dealers** would save 6% of the dealers' bytes. Ten workers that vanish at once would then leave four spares, and a fallback costs 8 GB a dealing. Not built.
 - **The workers' arithmetic for their roles** is 0.25 CPU-seconds a job, beside over 4 of tasks: rebuilding 0.09, SHA-256 0.06, evaluating 0.04, and pads and interpolation 0.02 each. Their event loop costs more, mostly for messages.

@@ -28,7 +28,7 @@ There the loops' CPU time fell by under a tenth, since a saturated machine batch
 
 | change | its own gain |
 |---|---|
-| A dealer requests its lease with a dealing's last tile. It had renewed it every 2.5 s while tiles arrived, for the 20 to 40 s that the night's dealings take to fill. | By calculation, most of 2,600 round trips a second in the fleet |
+| A dealer requests its lease with a dealing's last tile. It had renewed it every 2.5 s while tiles arrived, for the 20 to 40 s that the night's dealings take to fill. | By calculation, most of 2,600 round trips a second in the fleet. The simulated thin uplink takes 53 and 49 s either way |
 | A shard reports a large dealing's traffic to the scheduler once a check, not for each of 270 recipients. | At most 20 messages a second for each dealing. Not timed |
 | After a large payload, its receiver sends a pending acknowledgement and then delays the next ones. Linux otherwise acknowledges every segment that follows an idle time. | On loopback, with payloads 0.4 s apart: 1.0 acknowledgement for 2 segments in place of 2.0, and 1.15 for 6 in place of 5.35 |
 
