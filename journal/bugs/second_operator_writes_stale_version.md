@@ -10,6 +10,7 @@
 
 **Changed test.** `test_new_token_suspends_restored_coordinators_until_the_confirmation` used the first profile as a client that had not seen the change. It now enrolls one.
 
-**Open.** By reading, an idle client's old version still raises a deliberately lowered T if it reaches new coordinators before the restore. That direction weakens no privacy, and repeating `set-policy` ends it.
+**Open.** An idle client's old version still raises a deliberately lowered T if it reaches new coordinators before the restore. That direction weakens no privacy, and repeating `set-policy` ends it.
+`test_idle_client_passes_no_abandoned_policy_to_a_new_store` is its expected failure.
 
 **Test.** `test_cluster_directory_passes_no_abandoned_policy_to_new_machines` in `tests/deploy/test_access_changes.py`.

@@ -5,6 +5,8 @@ import copy
 import random
 import time
 
+import pytest
+
 from privmm.coordinator.control.access import history
 from privmm.coordinator.control.access.exclusions import exclude_worker
 from privmm.coordinator.control.access.revocations import store_revocations
@@ -147,3 +149,17 @@ async def test_change_after_a_resumed_memory_snapshot_hides_no_loss(open_coordin
     await exclude_worker(resumed, EXCLUSION)
     await resumed_checker.check_versions([checker.encode_current_version()], "alice")
     assert has_lost_access_changes(resumed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new store cannot order the two policies")
+async def test_idle_client_passes_no_abandoned_policy_to_a_new_store(open_coordinator):
+    catalog, _, checker = await open_checker(open_coordinator, "a")
+    new_catalog, _, new_checker = await open_checker(open_coordinator, "b")
+    versions = []
+    for changed_at, threshold in ((1.0, 5), (2.0, 3)):
+        await store_policy(catalog, changed_at, threshold)
+        await store_revocations(catalog, [Revocation(f"a{threshold}")], "operator")
+        versions.append(checker.encode_current_version())
+    await store_policy(new_catalog, 0.0, 3)
+    await new_checker.check_versions(reversed(versions), "alice")
+    assert get_policy(new_catalog).collusion_threshold == 3
