@@ -179,3 +179,32 @@ def test_new_dealt_side_b_waits_while_those_in_use_and_in_transit_fill_the_memor
     assert len(set(harness.list_ordered_shares("w0"))) == expected_count
     harness.deliver_shares()
     assert len(set(harness.list_ordered_shares("w0"))) == 2
+
+
+def add_model_jobs(harness, model_count, stripe_count=1):
+    for index in range(model_count):
+        options = {"a": "a", "b": f"b{index}", "reused": "ab", "paths": DEALT_PATHS, "group": (index,)}
+        spec = build_spec(f"job{index}", stripe_count, shard_bytes_per_second=2e7, **options)
+        harness.send_event(events.StartJob(spec))
+    harness.advance()
+
+
+def test_a_worker_that_takes_no_share_delays_no_dealt_side_b():
+    harness = create_harness(3_700_000, ["a-0"], memory_bytes=8 * 800_000, disk_bytes=1 << 30)
+    add_model_jobs(harness, 12)
+    harness.deliver_shares([f"w{index}" for index in range(1, 20)])
+    assert len(set(harness.list_ordered_shares("w1"))) == 12
+
+
+def test_a_newcomer_awaits_only_what_fits_beside_the_shares_in_use_but_joins_each_first_wave():
+    stripe_ids, status = (
+        [f"a-{index}" for index in range(4)],
+        {"memory_bytes": 6 * 800_000, "disk_bytes": 1 << 30},
+    )
+    harness = create_harness(held=[*stripe_ids, *(f"b{index}-0" for index in range(6))], **status)
+    add_model_jobs(harness, 6, stripe_count=4)
+    harness.add_worker("newcomer", stripe_ids, **status)
+    harness.advance()
+    assert harness.list_ordered_shares("newcomer") == ["b1-0"]  # The cells of b0 have all their tasks.
+    add_job(harness, "later", 1, a="next", b="b0", group=(6,))
+    assert harness.list_ordered_shares("newcomer") == ["b1-0", "next-0"]

@@ -143,7 +143,7 @@ def test_a_newcomer_gets_dealt_shares_only_while_their_holders_are_busy(shard_me
 def test_few_newcomers_get_dealt_shares_only_if_their_tasks_repay_the_shards_time(
     job_count, newcomer_count, has_late_tasks, gets_shares
 ):
-    """A newcomer saves a job 0.26 s, and its 12.6 MB take the shard 1.26 s."""
+    """A newcomer saves a job 0.79 s, and its 12.6 MB take the shard 1.26 s."""
     harness = Harness(held=list_sharing_ids("j", 20), has_peer_port=True)
     for index in range(job_count):
         options = {"reused": "ab", "paths": FORCED, "shard_bytes_per_second": 1e7}

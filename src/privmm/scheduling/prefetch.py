@@ -5,6 +5,7 @@ import statistics
 from collections import Counter
 from collections.abc import Iterator
 
+from privmm.planning.cost_model import SLOWDOWN
 from privmm.protocol.specs import count_task_macs
 from privmm.scheduling import tuning
 from privmm.scheduling.fleet import Fleet
@@ -98,11 +99,14 @@ class Prefetcher:
             share.holders.dropped = NO_WORKERS  # They evicted it while no cell was near.
 
     def _find_costly_jobs(self) -> set[Job]:
-        """A job bears an equal part of each input's bytes with the other running jobs that use it."""
+        """A job bears an equal part of each input's bytes with the other running jobs that use it.
+
+        A further holder's task replaces that of a slowed one, on the fleet that promise 5 covers.
+        """
         fleet, jobs = self._fleet, [job for job in self._window.jobs.values() if job.spec.paths.is_dealt]
         use_counts = Counter(key for job in jobs for key in _get_set_sizes(job))
         trusted_rate = len(fleet.live_shards) * fleet.shard_bytes_per_second
-        worker_rate = fleet.pace.macs_per_second * statistics.fmean(fleet.pace.thread_counts)
+        worker_rate = fleet.pace.macs_per_second * statistics.fmean(fleet.pace.thread_counts) / SLOWDOWN
 
         def is_costly(job: Job) -> bool:
             (a, b), layout = self._window.get_block_shares(job, 0, 0), job.spec.layout
@@ -178,29 +182,32 @@ class Prefetcher:
         workers = fleet.usable - shares.paused - self._satisfied
         for share, job in self._waves.items():
             lacking = workers - share.holders.held_or_pending
-            if lacking and self._would_evict_used_shares(share, job):
-                return NO_WORKERS
             if lacking and not self._is_wave_useless(share, job):
                 lacking &= self._get_wave_recipients(share)
                 # No wave waits for the link of a worker that is late or overdue.
                 counted = lacking - ((fleet.overdue | fleet.late) - shares.free_links)
-                if len(counted & shares.free_links) > tuning.WAVE_QUORUM_FRACTION * len(counted):
-                    # A second dealing would cost the shard as much as the first.
-                    recipients = lacking if self._is_dealt(job) else lacking & shares.open_links
-                    shares.order_share(share, recipients, job)
+                has_quorum = len(counted & shares.free_links) > tuning.WAVE_QUORUM_FRACTION * len(counted)
+                if has_quorum and not self._is_dealt(job):
+                    shares.order_share(share, lacking & shares.open_links, job)
+                elif has_quorum and not self._would_evict_used_shares(share, counted):
+                    # A second dealing would cost the shard as much as the first, so no worker is left out.
+                    shares.order_share(share, self._get_wave_recipients(share), job)
                 if not (workers := workers - (lacking - share.holders.held_or_pending)):
                     break
         return workers
 
-    def _would_evict_used_shares(self, share: Share, job: Job) -> bool:
-        """Whether a new dealt share of side b must wait, since the shares in use and in transit fill memory.
+    def _would_evict_used_shares(self, share: Share, workers: WorkerSet) -> bool:
+        """Whether side b must wait, since the shares in use and those that most `workers` await fill memory.
 
         Workers would read those in use from their disks again and again, or lose those in transit.
         """
-        if share.run or share.spec.side != "b" or not (self._shares.in_transit and self._is_dealt(job)):
+        in_transit = self._shares.in_transit if share.spec.side == "b" else ()
+        if not (
+            awaited := {item for item in in_transit if 2 * len(item.holders.pending & workers) > len(workers)}
+        ):
             return False
         cells = (*self._window.incomplete, *self._window.early_cells.values())
-        shares = {cell.b for cell in cells if cell.b.holders.held} | self._shares.in_transit | {share}
+        shares = {cell.b for cell in cells if cell.b.holders.held} | awaited | {share}
         size_bytes = sum(item.spec.resident_bytes for item in shares)
         return size_bytes > tuning.ACTIVE_SHARE_MEMORY_FRACTION * self._fleet.pace.memory_bytes
 
