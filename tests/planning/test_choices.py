@@ -55,9 +55,12 @@ def test_a_plan_that_is_worse_in_every_estimate_wins_only_to_keep_the_promise(se
     problem, fleet = draw_case(seed)
     choice, options = plan_with_options(problem, fleet)
     criteria = list_criteria(choice.estimate)
+    penalty = next(
+        planner._get_penalty(*item, problem, fleet) for item in options if item[1] is choice.estimate
+    )
     for candidate, estimate in options:
-        # Transposition and peer paths have a price that is no estimate.
-        is_comparable = candidate.transposed <= choice.layout.a.transposed
+        # Transposition, a large code and peer paths each have a small price that is no estimate.
+        is_comparable = planner._get_penalty(candidate, estimate, problem, fleet) <= penalty
         is_comparable &= candidate.workload.paths == choice.workload.paths
         other = list_criteria(estimate)
         if is_comparable and other != criteria and all(map(operator.le, other, criteria)):
@@ -71,14 +74,17 @@ def test_a_plan_that_is_worse_in_every_estimate_wins_only_to_keep_the_promise(se
 
 
 @pytest.mark.parametrize("seed", range(50))
-def test_a_fleet_that_only_the_shards_limit_gets_a_large_code_whatever_the_probe_found(seed):
+def test_a_fleet_that_only_the_shards_limit_is_offered_the_large_codes_whatever_the_probe_found(
+    seed, plan_with_options
+):
     problem, fleet = draw_case(seed)
     left, right = (item._replace(width=20_000, reuse_count=30) for item in (problem.left, problem.right))
     fleet = fleet._replace(
         macs_per_second=1e14, link_bytes_per_second=1e13, worker_cpu_s_per_byte=1e-13, data_path="direct"
     )
-    code = plan_product(problem._replace(left=left, right=right, inner=100), fleet).layout.code
-    assert code.recovery_threshold > 0.57 * fleet.usable_count
+    choice, options = plan_with_options(problem._replace(left=left, right=right, inner=100), fleet)
+    assert any(item.workload.code.recovery_threshold > 0.57 * fleet.usable_count for item, _ in options)
+    assert choice.estimate.healthy_s <= 1.15 * min(estimate.healthy_s for _, estimate in options)
 
 
 @pytest.mark.parametrize("seed", range(50))

@@ -94,6 +94,27 @@ def test_slowing_exactly_the_large_half_after_planning_costs_at_most_2x():
     assert durations_s[1] <= 2 * durations_s[0]
 
 
+@pytest.mark.parametrize(
+    "macs_per_second",
+    [
+        1e11,
+        pytest.param(
+            2e8,
+            marks=pytest.mark.xfail(
+                strict=True, reason="any R waits for slow workers", raises=AssertionError
+            ),
+        ),
+    ],
+    ids=["shards are the limit", "workers are the limit"],
+)
+def test_a_collusion_threshold_of_three_tenths_of_the_fleet_costs_at_most_2x(macs_per_second):
+    case = Case((8000, 500, 500), 2, 4, macs_per_second, 1e9)
+    healthy_s, hostile_s = (
+        simulate_case(Settings(12, 3), 40, case, behavior, 0)[0] for behavior in ("honest", "random")
+    )
+    assert hostile_s <= 2 * healthy_s
+
+
 def test_a_healthy_fleet_behind_coordinator_links_of_1_mb_per_second_keeps_its_plans():
     case = CASES["cpu/grid/cold"].scale_rates(5)
     settings = Settings(6, 6, coordinator_rates=build_coordinator_rates(1.3e7), data_path="direct")

@@ -92,6 +92,9 @@ _CACHE_FRACTION = 0.9  # The rest holds shares in transit.
 _TRANSPOSITION_PENALTY = 1.15
 _STREAM_TRANSPOSITION_PENALTY = 2.0  # A transposed product has no row order, so it must be stored.
 _PEER_PATH_PENALTY = 1.05  # The direct path has fewer parts that can fail, so it wins a close comparison.
+_LARGE_CODE_PENALTY = 1.05
+"""For an R above the balanced one, unless the coordinators' links are the limit. The model omits what its
+further tasks cost the workers in messages."""
 _MIN_PEER_SHARD_BYTES_PER_SECOND = 1.6e6
 """On a slower link, a collector's messages wait behind a send window for longer than their timeouts."""
 _CODE_CHANGE_PENALTY = 2.5  # A second code in a batch shares the other jobs' matrices twice.
@@ -279,10 +282,13 @@ def _rank_options(options: list[_Option], problem: Problem, fleet: FleetSummary)
     return [options[index] for index in itertools.dropwhile(is_beaten, np.argsort(costs, kind="stable"))]
 
 
+def _is_balanced(recovery_threshold: int, fleet: FleetSummary) -> bool:
+    return recovery_threshold <= _BALANCED_RECOVERY_FRACTION * fleet.planned_count
+
+
 def _has_balanced_code(problem: Problem, fleet: FleetSummary) -> bool:
     """Whether any code keeps promise 5 where the workers are the limit."""
-    min_count = get_min_recovery_threshold(problem.left.mask_count, problem.right.mask_count)
-    return min_count <= _BALANCED_RECOVERY_FRACTION * fleet.planned_count
+    return _is_balanced(get_min_recovery_threshold(problem.left.mask_count, problem.right.mask_count), fleet)
 
 
 def _find_reference_times(options: list[_Option], problem: Problem, fleet: FleetSummary) -> list[float]:
@@ -377,8 +383,8 @@ def _estimate_candidates(
 def _is_eligible(option: _Option, healthy_s: float, problem: Problem, fleet: FleetSummary) -> bool:
     """Whether a plan may wait for as many slow workers as its code does."""
     (candidate, estimate), code = option, option[0].workload.code
-    is_balanced = code.recovery_threshold <= _BALANCED_RECOVERY_FRACTION * fleet.planned_count
-    if is_balanced or code.splits == (1, 1, 1) or code in problem.list_kept_codes():
+    is_smallest = code.splits == (1, 1, 1)
+    if _is_balanced(code.recovery_threshold, fleet) or is_smallest or code in problem.list_kept_codes():
         return True
     # However fast a larger code is, it must not break promise 5 on a fleet that has a code to keep it.
     keeps_promise = estimate.degraded_s <= MAX_DEGRADED_RATIO * healthy_s
@@ -433,6 +439,10 @@ def _get_penalty(candidate: _Candidate, estimate: Estimate, problem: Problem, fl
     leaves_batch = batch_code not in (None, candidate.workload.code)
     penalty = _STREAM_TRANSPOSITION_PENALTY if problem.has_consumer else _TRANSPOSITION_PENALTY
     penalty = penalty**candidate.transposed * _PEER_PATH_PENALTY ** (candidate.workload.paths != DIRECT_PATHS)
+    if not fleet.has_slow_coordinator_links and _has_balanced_code(problem, fleet):
+        penalty *= _LARGE_CODE_PENALTY ** (
+            not _is_balanced(candidate.workload.code.recovery_threshold, fleet)
+        )
     is_larger = batch_code and candidate.workload.code.recovery_threshold > batch_code.recovery_threshold
     if problem.is_code_fixed(fleet) and not (is_larger and problem.remaining_job_count):
         return penalty * _FIXED_CODE_CHANGE_PENALTY ** (change_count + leaves_batch)
