@@ -36,9 +36,21 @@ def run_job(cluster):
     return cluster.clock.now - started_at, min(speeds)
 
 
-@pytest.mark.parametrize("shard_count", [2, 3])
-def test_slow_shard_costs_little_more_than_its_lost_capacity(shard_count):
-    with force_splits((1, 1, 1)):
+@pytest.mark.parametrize(
+    ("shard_count", "splits"),
+    [
+        (2, None),
+        (2, (1, 1, 1)),
+        (3, (1, 1, 1)),
+        pytest.param(
+            3,
+            None,
+            marks=pytest.mark.xfail(strict=True, reason="reaches 0.57 of 0.62", raises=AssertionError),
+        ),
+    ],
+)
+def test_slow_shard_costs_little_more_than_its_lost_capacity(shard_count, splits):
+    with force_splits(splits):
         healthy_s, _ = run_job(create_cluster([20] * shard_count))
         duration_s, _ = run_job(create_cluster([100] + [20] * (shard_count - 1)))
     assert healthy_s / duration_s >= 0.85 * (shard_count - 0.8) / shard_count
