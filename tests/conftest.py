@@ -1,5 +1,6 @@
 import gc
 import os
+from collections import Counter
 
 import psutil
 import pytest
@@ -7,6 +8,9 @@ import pytest
 from privmm.chunks import routing
 from privmm.client import transport
 from privmm.machine import raise_file_limit
+
+TEST_DURATIONS_S = {"audit": 60, "cluster": 20, "deploy": 10, "metadata": 8, "upgrade": 8}
+"""By directory: a rough mean for one test. It is about 1 s in the others."""
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -44,3 +48,12 @@ def pytest_runtest_makereport():
     if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI"):
         report.outcome, report.longrepr = "failed", f"CI forbids skips: {report.longrepr}"
     return report
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Start the longest files first, so that the test processes end together."""
+    durations_s = Counter()
+    for item in items:
+        durations_s[item.path] += TEST_DURATIONS_S.get(item.path.parent.name, 1)
+    items.sort(key=lambda item: (-durations_s[item.path], item.path))
