@@ -5,22 +5,25 @@ from unittest.mock import Mock
 
 import pytest
 
+from privmm.client.temporary_inputs import TEMPORARY_LIFETIME_S
 from privmm.coordinator.api import checkpoint_barrier
 from privmm.coordinator.api.checkpoint_barrier import CheckpointBarrier
-from privmm.metadata.records import JobRecord, MatrixRecord
+from privmm.metadata.records import JobRecord
 
 
-def test_inputs_of_multiply_share_the_checkpoint_of_their_submission(harness, monkeypatch):
-    catalog, requests = harness.nodes[0].catalog, []
+def test_multiply_waits_for_one_checkpoint_and_an_upload_for_its_own(harness, monkeypatch):
+    catalog, client, requests = harness.nodes[0].catalog, harness.connect(), []
 
     async def record_request(_, revision):
-        revisions = [catalog.get_revision(MatrixRecord, name) for name in catalog.get_all(MatrixRecord)]
-        requests.append((len(catalog.get_all(JobRecord)), len(revisions), revision >= max(revisions)))
+        jobs = catalog.get_all(JobRecord).values()
+        requests.append([(job.state, catalog.get_revision(JobRecord, job.id) <= revision) for job in jobs])
 
     monkeypatch.setattr(CheckpointBarrier, "_request_checkpoints", record_request)
     harness.finishes_jobs = True
-    assert harness.connect().multiply([[2]], [[3]]).item() == 6
-    assert requests[0] == (1, 2, True)
+    assert client.multiply([[2]], [[3]]).item() == 6
+    assert requests == [[("succeeded", True)]]
+    client.upload([[2]], ttl_s=TEMPORARY_LIFETIME_S)
+    assert len(requests) == 2
 
 
 @pytest.mark.parametrize(

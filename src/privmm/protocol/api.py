@@ -46,7 +46,7 @@ MAX_LARGE_CHECK_COUNT = 2
 MATRIX_ID_PATTERN = r"m-[0-9a-f]{32}"
 REQUEST_ID_HEADER = "Privmm-Request-Id"
 TEMPORARY_PARAMETER = "temporary"
-"""In the query of a commit that confirms nothing to a user. The reply to its job's submission does that."""
+"""In the query of a commit of an input that no user can refer to. Only its product is confirmed."""
 
 JobState = Literal["queued", "running", "succeeded", "failed", "cancelled"]
 Duration = Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_S)]

@@ -104,8 +104,10 @@ def create_api_application(context: Context) -> web.Application:
 
     @web.middleware
     async def wait_for_checkpoints(request: web.Request, handler: Handler) -> web.StreamResponse:
-        response = await handler(request)
-        if DATA_PATH_PATTERN.match(request.path) and TEMPORARY_PARAMETER not in request.query:
+        temporary_id = request.match_info.get("matrix_id", "") if TEMPORARY_PARAMETER in request.query else ""
+        with api.barrier.ignore_matrix(temporary_id):
+            response = await handler(request)
+        if DATA_PATH_PATTERN.match(request.path):
             await api.barrier.wait_for_checkpoints()
         return response
 

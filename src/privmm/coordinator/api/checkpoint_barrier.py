@@ -6,6 +6,7 @@ It then ends that owner, and so proves its chunks obsolete. Only a later checkpo
 
 import asyncio
 import contextlib
+from collections.abc import Iterator
 
 import aiohttp
 
@@ -25,7 +26,17 @@ class CheckpointBarrier:
         self._context = context
         self._required_revision = self._saved_revision = 0
         self._lock = asyncio.Lock()
+        self._ignored_ids: set[str] = set()
         context.catalog.subscribe(self._observe_record)
+
+    @contextlib.contextmanager
+    def ignore_matrix(self, matrix_id: str) -> Iterator[None]:
+        """No reply waits for a commit of `matrix_id` within the block. The next checkpoint includes it."""
+        self._ignored_ids.add(matrix_id)
+        try:
+            yield
+        finally:
+            self._ignored_ids.discard(matrix_id)
 
     async def wait_for_checkpoints(self) -> None:
         """Return once a holder of each committed chunk has saved one, or after HEDGE_DELAY_S of silence."""
@@ -66,6 +77,7 @@ class CheckpointBarrier:
 
     def _observe_record(self, record_type: type[Record], name: str, record: Record | None) -> None:
         is_product = isinstance(record, JobRecord) and record.state == "succeeded" and not record.is_delivered
-        if is_product or (isinstance(record, MatrixRecord) and not record.is_deleted):
+        is_matrix = isinstance(record, MatrixRecord) and not record.is_deleted
+        if is_product or (is_matrix and name not in self._ignored_ids):
             revision = self._context.catalog.get_revision(record_type, name)
             self._required_revision = max(self._required_revision, revision)

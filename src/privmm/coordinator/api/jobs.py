@@ -237,6 +237,8 @@ async def delete_job(call: Call, job_id: str, query: RunQuery) -> None:
         call.compare_admission(transaction)
         if job := _find_job(transaction, job_id, query):
             transaction.delete(JobRecord, job_id)
+            if len(names := transaction.catalog.get_group(ResultRecord, job.run_id)) == 1:
+                transaction.delete(ResultRecord, *names)  # Collection needs a write of its own.
             add_data_audit_record(call, transaction, "delete", job)
 
     await call.commit(build)

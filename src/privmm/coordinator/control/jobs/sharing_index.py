@@ -2,11 +2,15 @@
 
 import heapq
 import math
+import time
 from collections import Counter
 
 from privmm.metadata.access_records import get_policy, is_below_policy
 from privmm.metadata.catalog import Catalog
 from privmm.metadata.records import MatrixRecord, SharingSetRecord
+
+_DELETION_PERIOD_S = 0.25
+"""The sets of deleted matrices share one write in this time. One at a job's end would delay its download."""
 
 
 class SharingIndex:
@@ -51,7 +55,9 @@ class SharingIndex:
     def observe_matrix(self, matrix_id: str) -> None:
         matrix = self._catalog.get(MatrixRecord, matrix_id)
         if (matrix is None or matrix.is_deleted) and not self.use_counts[matrix_id]:
-            self.obsolete_ids.update(self._set_ids.get(matrix_id, ()))
+            expires_at = math.ceil(time.time() / _DELETION_PERIOD_S) * _DELETION_PERIOD_S
+            for set_id in self._set_ids.get(matrix_id, ()):
+                heapq.heappush(self._expiries, (expires_at, set_id))
 
     def count_use(self, matrix_id: str, count: int) -> None:
         self.use_counts[matrix_id] += count
