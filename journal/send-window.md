@@ -9,3 +9,6 @@ In [the last night](where-the-time-goes.md) the coordinators idled 27% while the
 
 The smallest cluster that can show both has one of the night's coordinators, and 25 machines of four cores. For the first question they run 300 small workers with T = 30, so that a shard has the night's connections and tiles,
 and the window alternates every 20 s. For the second they run a sixth of the night: 50 workers with T = 5, and a sixth of the rows.
+
+3. Afterwards: with the changes so far, what do the leader's power cut and replaced workers cost? The workers are the limit, so every second in which they idle lengthens the night.
+   A failover needs three coordinators, so that cluster is half of the night's: 150 workers with T = 15, and half of the rows, stopped after about 13 minutes.
