@@ -13,3 +13,4 @@ and the window alternates every 20 s. For the second they run a sixth of the nig
 3. Afterwards: with the changes so far, what do the leader's power cut and replaced workers cost? The workers are the limit, so every second in which they idle lengthens the night.
    A failover needs three coordinators, so that cluster is half of the night's: 150 workers with T = 15, and half of the rows, stopped after about 13 minutes.
 4. On that cluster a worker's thread reached 130 GMAC/s, and alone it reaches 230. Are a machine's own cores hardware threads of one another, and does Strassen's algorithm then gain? Four machines show that.
+5. Reads are now coalesced for 15 ms, which one machine cannot judge. A sixth of the night alternates that every 40 s while it deals the models.
