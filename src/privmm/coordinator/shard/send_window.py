@@ -15,7 +15,7 @@ from privmm.planning.cost_model import SLOWDOWN
 from privmm.planning.quorums import count_malicious_workers
 
 _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 1 << 20, 12 << 20
-_MAX_LOADED_ROUND_TRIP_S, _MAX_LOADED_WINDOW_BYTES = 0.03, 4 << 20
+_MAX_LOADED_ROUND_TRIP_S, _MAX_LOADED_WINDOW_BYTES = 0.04, 4 << 20
 """Busy cores and delayed acknowledgements lengthen the round trip, and the window covers that up to these.
 On a full link the window's own queue lengthens it too. See journal/send-window.md."""
 _TYPICAL_TILE_BYTES = 1 << 19
