@@ -67,7 +67,7 @@ Medians in ms of three rounds, with requests alternating between 0.4.0 and this 
 | Streamed | 5.7, 4.0, 3.7 | 6.2, 6.4, 4.1 | 5.5, 4.0, 6.0 | 5.9, 6.2, 4.9 |
 | Stored | 23.5, 13.7, 14.8 | 20.9, 15.0, 15.1 | 32.2, 21.7, 22.0 | 24.4, 25.5, 23.8 |
 
-A checkpoint written in place took 0.3 ms against 1.5 ms for a rename. That is 5% of a small upload, so the one way to write a file stayed.
+A checkpoint written in place took 0.3 ms against 1.5 ms for a rename. That is 5% of a small upload, so the one way to write a file stayed, [until tiny jobs were measured](control-plane.md#a-tiny-job).
 Past etcd's quota, a transaction with a put is refused, so jobs and uploads no longer expire until the members have compacted.
 
 ## What remains
