@@ -6,7 +6,6 @@ import pytest
 
 from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.worker import SimulatedProfile
-from tests.scheduling.test_shard_speeds import create_cluster
 
 PROFILE = SimulatedProfile(1e10, 5e7)
 
@@ -17,13 +16,6 @@ def expect_failure(value, reason):
 
 def build_grid(cohort_count, model_count, shape):
     return [SimulatedJob(f"a{a}", f"b{b}", shape) for a in range(cohort_count) for b in range(model_count)]
-
-
-@pytest.mark.parametrize("slowdown", [1, expect_failure(5, "no shard takes over a begun cell")])
-def test_slow_shard_costs_no_more_than_its_absence(slowdown):
-    jobs = build_grid(1, 1, (20_000, 4000, 1000))
-    two_shards_s = create_cluster([20, 20]).run_jobs(jobs)
-    assert create_cluster([20 * slowdown, 20, 20]).run_jobs(jobs) <= 1.25 * two_shards_s
 
 
 @pytest.mark.parametrize("uplink_bytes_per_second", [2e7, 1.5e6])

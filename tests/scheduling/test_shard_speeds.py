@@ -7,6 +7,7 @@ from benchmarks.hostile_fleet.scenarios import force_splits
 from privmm.coding.parameters import Layout
 from privmm.scheduling import events
 from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
+from privmm.testing.simulator.links import SimulatedClient
 from privmm.testing.simulator.worker import SimulatedProfile
 from tests.scheduling.harness import Harness, build_spec
 
@@ -36,24 +37,40 @@ def run_job(cluster):
     return cluster.clock.now - started_at, min(speeds)
 
 
-@pytest.mark.parametrize(
-    ("shard_count", "splits"),
-    [
-        (2, None),
-        (2, (1, 1, 1)),
-        (3, (1, 1, 1)),
-        pytest.param(
-            3,
-            None,
-            marks=pytest.mark.xfail(strict=True, reason="reaches 0.57 of 0.62", raises=AssertionError),
-        ),
-    ],
-)
+@pytest.mark.parametrize("splits", [None, (1, 1, 1)])
+@pytest.mark.parametrize("shard_count", [2, 3])
 def test_slow_shard_costs_little_more_than_its_lost_capacity(shard_count, splits):
     with force_splits(splits):
         healthy_s, _ = run_job(create_cluster([20] * shard_count))
         duration_s, _ = run_job(create_cluster([100] + [20] * (shard_count - 1)))
     assert healthy_s / duration_s >= 0.85 * (shard_count - 0.8) / shard_count
+
+
+@pytest.mark.parametrize("slowdown", [1, 5, 20])
+def test_slow_shard_costs_no_more_than_its_absence(slowdown):
+    jobs = [SimulatedJob("a0", "b0", (20_000, 4000, 1000))]
+    two_shards_s = create_cluster([20, 20]).run_jobs(jobs)
+    assert create_cluster([20 * slowdown, 20, 20]).run_jobs(jobs) <= 1.25 * two_shards_s
+
+
+def test_suspended_shard_returns_and_replaces_the_others_at_once_if_they_are_lost():
+    cluster = create_cluster([400, 20, 20])
+    fleet = cluster.scheduler.fleet
+    slow_shard, *other_shards = fleet.live_shards
+    cluster.submit_jobs([SimulatedJob("a", "b", (60_000, 4000, 1000))])
+    assert cluster.clock.run_until(lambda: fleet.live_shards == other_shards, 60)
+    assert cluster.clock.run_until(lambda: slow_shard in fleet.live_shards, 62)
+    assert cluster.clock.run_until(lambda: fleet.live_shards == other_shards, 60)
+    for shard in other_shards:
+        cluster.term.handle_event(events.ShardHealthChanged(shard.name, False, True))
+    assert fleet.live_shards == [slow_shard]
+
+
+def test_no_shard_is_suspended_while_a_consumer_is_on_a_coordinators_machine():
+    cluster = create_cluster([400, 20, 20])
+    cluster.clients["part"] = SimulatedClient(cluster.clock, cluster.links[0])
+    cluster.submit_jobs([SimulatedJob("a", "b", (60_000, 4000, 1000), "part")])
+    assert not cluster.clock.run_until(lambda: len(cluster.scheduler.fleet.live_shards) < 3, 60)
 
 
 def test_slow_shard_keeps_its_part_while_the_started_jobs_need_its_disk():

@@ -36,6 +36,13 @@ class FleetShard:
     """When it last verified a piece."""
     queued_bytes: int = 0
     """The shares that it has yet to send: its last report, and the orders since."""
+    has_backlog: bool = False
+    """In its last report."""
+    ordered_bytes: int = 0
+    opened_bytes: int = 0
+    """The totals of its segments and of its cells."""
+    suspended_until: float = 0.0
+    """If not 0, it is live only while no other shard is."""
 
     @property
     def coordinator(self) -> str:
@@ -198,9 +205,8 @@ class Fleet:
             fraction = tuning.SHARD_LEAVE_FRACTION if is_member else tuning.SHARD_JOIN_FRACTION
             return len(shard.workers) >= fraction * best_count
 
-        self.live_shards = sorted(
-            filter(is_reachable, responsive), key=lambda shard: shard.name.rpartition("/")[::-1]
-        )
+        shards = sorted(filter(is_reachable, responsive), key=lambda shard: shard.name.rpartition("/")[::-1])
+        self.live_shards = [shard for shard in shards if not shard.suspended_until] or shards
         workers = self.workers.values() if self.live_shards else ()
         self.usable = WorkerSet.from_workers(worker for worker in workers if not worker.status.is_draining)
         for shard in self.live_shards:

@@ -234,7 +234,8 @@ class EventHandlers:
         self._fleet.required_disks = set(event.coordinators)
 
     def _set_shard_backlog(self, event: events.ShardBacklogChanged, now: float) -> None:
-        self._fleet.shards[event.shard].queued_bytes = event.queued_bytes
+        shard = self._fleet.shards[event.shard]
+        shard.queued_bytes, shard.has_backlog = event.queued_bytes, event.queued_bytes > 0
 
     def _set_link(self, event: events.ShardLinkChanged, now: float) -> None:
         shard, worker = self._fleet.shards[event.shard], self._fleet.workers.get(event.worker_key)

@@ -23,6 +23,7 @@ from privmm.scheduling.queues import TaskQueues
 from privmm.scheduling.replanning import PlanReviewer
 from privmm.scheduling.shares import ShareTracker
 from privmm.scheduling.state import CellState
+from privmm.scheduling.stragglers import Stragglers
 from privmm.scheduling.tasks import TaskAssigner
 from privmm.scheduling.window import Window
 
@@ -48,6 +49,7 @@ class Scheduler:
             self.fleet, self._shares, self.window, self._queues, policies, self.peer_roles
         )
         self._balancer = SegmentBalancer(self.fleet, self.window, self._shares.dispatcher)
+        self._stragglers = Stragglers(self.fleet, self.window)
         self._handlers = EventHandlers(
             self.fleet,
             self._shares,
@@ -70,7 +72,7 @@ class Scheduler:
 
     def advance(self, now: float) -> None:
         """Issue the commands that are due, and set `advance_at`."""
-        if now >= self._handlers.update_at:
+        if self._stragglers.update_suspensions(now) or now >= self._handlers.update_at:
             self._handlers.update_membership()
         self.peer_roles.update_workers(now)
         self.window.speeds.update_speeds(now)
@@ -97,7 +99,7 @@ class Scheduler:
         self._shares.dispatcher.flush_orders()
         self._balancer.assign_segments(now)
         update_at = self._handlers.update_at if self.window.jobs else math.inf
-        update_at = min(update_at, self.peer_roles.update_at)
+        update_at = min(update_at, self.peer_roles.update_at, self._stragglers.update_at)
         wakeup_at = min(resume_at, update_at, *(cell.check_at for cell in timed_cells))
         self._advanced_at, self.advance_at = now, max(wakeup_at, now + self._handlers.advance_interval_s)
 

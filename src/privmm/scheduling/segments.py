@@ -102,6 +102,8 @@ class SegmentDispatcher:
         shards = self._fleet.live_shards
         indexes = [index for index, segment in enumerate(share.segments) if segment.shard == lost_shard.name]
         for index in indexes:
+            if lost_shard.suspended_until and (keys := self._fleet.list_keys(share.holders.pending)):
+                self._outbox.send_to_shard(lost_shard.name, CancelSegment(share.segments[index], keys))
             shard = shards[(share.geometry.index + index) % len(shards)]
             share.segments[index] = replace(share.segments[index], shard=shard.name)
             if index < self.waiting.get(share, len(share.segments)):
@@ -179,6 +181,7 @@ class SegmentDispatcher:
                 share.holders.dealt |= workers
             size_bytes = int(share.spec.packed_bytes * share_count) // len(share.segments)
             self._fleet.shards[segment.shard].queued_bytes += size_bytes
+            self._fleet.shards[segment.shard].ordered_bytes += size_bytes
             self._outbox.send_to_shard(segment.shard, command)
 
     def _announce_segments(self, share: Share) -> None:

@@ -327,6 +327,7 @@ class Window:
         block.cells.append(cell)
         block.opened_part_count += 1
         shard.reserved_bytes += cell.size_bytes
+        shard.opened_bytes += cell.size_bytes
         shard.cell_count += 1
         a_segments, b_segments = [
             list(self._shares.dispatcher.place_share(s, None if s in cell.reused else shard))

@@ -59,6 +59,7 @@ class ShardLinks:
         self.expected_shards: set[str] = set()
         self.reachability = ReachabilityMonitor(scheduler.fleet, workers.table, self.silence)
         self._slow_links = SlowLinkMonitor(self.silence)
+        self._suspended_names: set[str] = set()
         self.faults: dict[str, str] = {}
         """By shard: why it cannot work."""
         self._heartbeats: dict[str, messages.ShardHeartbeat] = {}
@@ -129,6 +130,10 @@ class ShardLinks:
             is_admitted = self.reachability.admissions.get(name, shard.is_admitted)
             if (is_responsive, is_admitted) != (shard.is_responsive, shard.is_admitted):
                 self._handle_event(events.ShardHealthChanged(name, is_responsive, is_admitted))
+        suspended_names = {name for name, shard in fleet.shards.items() if shard.suspended_until}
+        for name in suspended_names - self._suspended_names:
+            _logger.warning("shard_suspended", extra={"shard": name})
+        self._suspended_names = suspended_names
         missing_keys, slow_names = list(self.reachability.missing_keys), list(self.get_slow_names())
         for name, connection in self.connections.items():
             is_live = fleet.shards[name] in fleet.live_shards
