@@ -59,5 +59,5 @@ Where the shards' CPU is the limit, 3 x 4 jobs of 10,000 x 4,000 x 500 on the di
 |---|---|---|---|
 | 112 s | 184 s | 206 s; its capacity allows 134 | 598 s |
 
-So a slow shard is worse than none. The earlier test had an inner dimension of 64, and so many short cells and almost no shares.
+So a slow shard was worse than none, until [it was suspended](slow-shard.md). The earlier test had an inner dimension of 64, and so many short cells and almost no shares.
 False stall reports also occur on the direct path: none with workers of 1e7 multiply-adds a second, where the peer paths give 17, but thousands at 1e6.

@@ -37,7 +37,7 @@ All ten cohorts, with the leader's power cut, took 3,425 s before and **2,414 s*
 **A machine whose consumer leaves blocks unread gets no block or segment.** Its client needs 29 core-seconds a job if other machines decode, and over 60 if it decodes too.
 The old rule kept only other consumers' blocks away, so the slow part fell 12 jobs behind and ended alone. Only blocks that follow no missing one count, because a late share fills every consumer's quota.
 Twice the threshold changed the time by 0 to 1%.
-**On real machines this rule was a trap**, and such a machine now keeps its own consumer's blocks ([the night](where-the-time-goes.md#the-hard-case-a-rule-that-kept-its-own-trigger-true)). The simulated gains above are of the first version.
+**On real machines this rule was a trap**, and such a machine now keeps its own consumer's blocks ([the night](where-the-time-goes.md#the-hard-case-a-rule-that-kept-its-own-trigger-true)). The simulated gains above are of the first version. [A later rule](locality.md#a-part-that-falls-behind) replaced both versions.
 
 **A segment moves once**, if it has had the usual time and needs 1.5 times that again. The shards already report their backlogs, so no message changed.
 Moving loses the slow shard's progress, but leaves no second copy to cancel. Pausing a shard that lost two segments in a row halved the moves and gained nothing: 697 s against 696.

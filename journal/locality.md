@@ -56,3 +56,37 @@ The kernel counted the bytes between the three namespaces, which include the upl
 | with it | 0.13, 0.27, 0.27 |
 
 The machine was overloaded, so the times (27 to 56 s) say nothing, and its shards were often behind. The gain in time on real links is not measured yet.
+
+## A part that falls behind
+
+A client reads about 40 MB/s from each other machine, and a part needs over 200. The search above sent a lagging part's blocks to every free shard, so it fell further behind.
+`scheduling/locality.py` replaces that search, the rule for unread blocks and the dealing's own preference. Models did this work, and figures are simulated at a sixth of the size, with one seed.
+
+- **One measure.** A machine's backlog is its consumers' unread blocks, up to the next block of the machine that is furthest ahead.
+- **Dealing moves first.** The free shard with the least backlog takes a segment, and a machine that is a window behind the median takes none.
+- **Blocks move last.** Another machine takes them only if it has none of its own, or is a window ahead. Each consumer has a limit on its remote blocks.
+  It rises with each one that is read, and falls while over half of the consumer's blocks are readable. Fewer remote blocks mean faster reads, so this rule ends its own trigger.
+- **Early cells and shares follow the expected order.** By priority alone, a lagging part got all early cells. Now a machine gets at most one block in five of that order, if there are six.
+
+| Four cohorts | Seconds before | after | GB of products a job before | after |
+|---|---|---|---|---|
+| The leader's power cut at 650 s | 973 | **872** | 0.71 | 0.07 |
+| One machine at half speed, with a later calibration | 1,085 | 1,109 | 0.95 | 0.51 |
+
+The bytes are multiplied by six. The first row is of the first version, whose limit changed at every release. In it the first cohort gained 47 s, and the tail about 55.
+**The second row is 2% worse.** That machine is 99% busy either way, and ends 70 s after the others: a remote block costs it as many received bytes as a local one. Only moving jobs between parts would end that tail.
+I did not simulate the four rules separately.
+
+`run_lagging_part` in `tests/scheduling/test_locality.py` has one part with 200 blocks, on four machines that each decode two a second. Alone, its machine needs 100 s:
+
+| Seconds to read a remote block | 0 | 0.2 | 0.5 | 1 | 3, the night's proportion |
+|---|---|---|---|---|---|
+| Seconds | 27 | 46 | 61 | 74 | 88 |
+| Local fraction | 0.27 | 0.44 | 0.60 | 0.73 | 0.88 |
+
+### What failed
+
+- **A fixed local fraction of three quarters** was rejected by reading: one client on fast links must use all machines.
+- **Judging the reads at each release.** Blocks wait behind a slow local one and become readable together, so instant reads took 41 s in that test. The limit now changes after each batch of releases.
+- **Any idle shard takes remote blocks.** A machine whose consumer had stalled then took the others' blocks, and the local fraction fell to 0.83.
+- **Independent machines need a side b each in every worker's memory.** Where those do not fit, the machines take turns as before, without the limit.

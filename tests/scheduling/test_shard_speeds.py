@@ -102,3 +102,9 @@ def test_a_shard_with_large_cells_gets_its_part_as_soon_as_it_has_recovered():
         finish_cells(shards[1:])
     finish_cells(shards)
     assert shards[0].cell_count == shards[1].cell_count > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/slow-shard.md")
+def test_slow_shard_costs_no_more_than_its_absence_without_reuse():
+    jobs = [SimulatedJob(f"a{index}", f"b{index}", (2000, 2000, 200)) for index in range(20)]
+    assert create_cluster([100, 20, 20]).run_jobs(jobs) <= 1.25 * create_cluster([20, 20]).run_jobs(jobs)
