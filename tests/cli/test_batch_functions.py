@@ -2,17 +2,19 @@
 
 import gc
 import itertools
+import sys
 import threading
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial, wraps
 
+import duckdb
 import netCDF4
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
 
-from privmm.client.batch import reporting
+from privmm.client.batch import reporting, stream
 from privmm.client.batch.inputs import Input, load_streams
 from privmm.client.formats.netcdf_variables import exclude_netcdf4
 from privmm.client.scoring.links import NOT_LOGISTIC_INDEX_NAME
@@ -233,7 +235,8 @@ def test_every_stream_is_read_before_a_callback_runs(client, callback_name):
     assert events.index("callback") == events.count("read") == 24
 
 
-def test_search_for_streams_calls_one_of_the_functions_with_the_same_code():
+def test_search_for_streams_calls_one_of_the_functions_with_the_same_code(monkeypatch):
+    monkeypatch.delitem(sys.modules, "duckdb", raising=False)
     indexes = []
 
     def load_array(index):
@@ -242,6 +245,57 @@ def test_search_for_streams_calls_one_of_the_functions_with_the_same_code():
 
     load_streams(Input(str(index), partial(load_array, index), "features", {}) for index in range(3))
     assert indexes == [0]
+
+
+def test_search_for_streams_calls_every_function_once_duckdb_is_imported():
+    def load_cohort(index):
+        return duckdb.sql("select 1 as x") if index else [[1]]
+
+    inputs = [Input(str(index), partial(load_cohort, index), "features", {}) for index in range(3)]
+    load_streams(inputs)
+    assert ["stream" in item._cache for item in inputs] == [False, True, True]
+
+
+@pytest.mark.parametrize("first_side", ["features", "weights"])
+def test_search_for_streams_distinguishes_functions_with_one_decorator(monkeypatch, first_side):
+    monkeypatch.delitem(sys.modules, "duckdb", raising=False)
+
+    def decorate(function):
+        def call_function():
+            return function()
+
+        return wraps(function)(call_function) if first_side == "features" else call_function
+
+    item = Input("b", decorate(lambda: pa.table({"x": [1]}).to_reader()), "features", {})
+    load_streams([Input("a", decorate(lambda: [[1]]), first_side, {}), item])
+    assert "stream" in item._cache
+
+
+def test_method_without_code_is_a_source_beside_a_callback(client):
+    class Loader:
+        load_cohort = cache(lambda self: [[3]])
+
+    summary = client.run_batch({"a": Loader().load_cohort}, {"m": [[2]]}, "scores", progress=lambda _: None)
+    assert summary.succeeded_count == 1
+
+
+def test_client_memory_may_be_a_numpy_integer(client, monkeypatch):
+    sizes, create_reader = [], stream.BlockReader
+    monkeypatch.setattr(
+        stream, "BlockReader", lambda session, size: sizes.append(size) or create_reader(session, size)
+    )
+    client.run_batch({"a": [[3]]}, {"m": [[2]]}, "scores", client_memory=np.int64(4 << 30))
+    assert list(map(type, sizes)) == [int]
+
+
+@pytest.mark.parametrize("method_name", ["BlockReader", "BlockStream._poll"])
+def test_unexpected_error_of_the_block_stream_ends_the_batch(client, monkeypatch, method_name):
+    def fail(*arguments):
+        raise TypeError("planted failure")
+
+    monkeypatch.setattr(f"{stream.__name__}.{method_name}", fail)
+    with pytest.raises(TypeError, match="planted failure"):
+        client.run_batch({"a": [[3]]}, {"m": [[2]]}, "scores")
 
 
 def test_transient_error_of_a_stream_is_retryable(client):

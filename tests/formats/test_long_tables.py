@@ -1,5 +1,6 @@
 """A long table gives the matrix of its pivot, whatever its format and the order of its rows."""
 
+import itertools
 import uuid
 
 import duckdb
@@ -264,3 +265,73 @@ def test_first_used_values_decide_the_decimal_mark_at_any_line(tmp_path, monkeyp
 def test_rare_id_without_digits_may_have_only_unused_codes(store_cells):
     cells = pd.DataFrame({"patient": ["3fa9", "3fa9", "07c1", "fade"], "code": [*"bcbc"], "value": 1})
     assert read_matrix(store_cells(cells), used_columns={"b"}, **LONG)[0] == [[1, 0], [1, 0], [0, 0]]
+
+
+@pytest.mark.parametrize(
+    ("delimiter", "values", "used_codes", "expected"),
+    [
+        ("\t", ("50", "13,5", "7.500"), "c", None),
+        ("\t", ("50", ",5", "7.500"), "c", None),
+        ("\t", ("50", "1 234,5", "7.500"), "c", None),
+        ("\t", ("50", "120", "7.500"), "bc", None),
+        ("\t", ("50", "250.1", "7,500"), "c", None),
+        (";", ("50", "250.1", "7.500"), "c", None),
+        ("\t", ("50", "13,5", "7.500"), "abc", [50, 13.5, 7500]),
+        ("\t", ("50", "13.5", "7.500"), "c", [0, 0, 7.5]),
+        ("\t", ("1,5", "0.875", "7.500"), "bc", [0, 0.875, 7.5]),
+        (";", ("3,5", "90", "5,5"), "bc", [0, 90, 5.5]),
+        (";", ("1 200", "3,250", "0,875"), "abc", [1200, 3.25, 0.875]),
+        (",", ("50", '"250,000"', "5.5"), "abc", [50, 250000, 5.5]),
+    ],
+    ids=str,
+)
+def test_decimal_mark_does_not_depend_on_the_order_of_rows(
+    tmp_path, monkeypatch, delimiter, values, used_codes, expected
+):
+    monkeypatch.setattr(reader, "_SEGMENT_LENGTH", 500)
+    path, options = tmp_path / "a.csv", {"used_columns": set(used_codes), "fractional_bits": 3, **LONG}
+    for cells in itertools.permutations(zip("abc", values, strict=True)):
+        rows = [(str(index), *cell) for cell in cells for index in range(300)]
+        for ordered_rows in (rows, sorted(rows)):
+            path.write_text("".join(delimiter.join(row) + "\n" for row in [CELLS.columns, *ordered_rows]))
+            if expected is None:
+                with pytest.raises(InvalidInputError, match=r"line.*7.500' is either a decimal mark or"):
+                    read_matrix(path, **options)
+            else:
+                assert read_matrix(path, **options)[0] == [[8 * value for value in expected]] * 300
+
+
+def test_late_decimal_comma_of_an_unused_code_makes_the_dot_of_another_part_ambiguous(tmp_path):
+    rows = "".join(f"{index}\ta\t50\n" for index in range(300))
+    for index, text in enumerate([f"{rows}1\tb\t13,5\n", "1\tc\t7.500\n"]):
+        (tmp_path / f"part-{index}.tsv").write_text(f"patient\tcode\tvalue\n{text}")
+    with pytest.raises(InvalidInputError, match="thousands="):
+        read_matrix(tmp_path, used_columns={"c"}, fractional_bits=1, **LONG)
+
+
+def test_file_is_scanned_again_for_other_used_codes(tmp_path):
+    (path := tmp_path / "a.csv").write_text("patient;code;value\n1;a;1,5\n1;b;2.5\n")
+    options = {"cache": {}, "fractional_bits": 1, **LONG}
+    assert [read_matrix(path, used_columns={code}, **options)[0] for code in "ab"] == [[[3, 0]], [[0, 5]]]
+
+
+def test_footer_of_statistics_with_a_used_code_is_refused(store_cells):
+    cells = pd.DataFrame({"patient": ["1", "2", "Mean"], "code": "ldl", "value": [3, 5, 4]})
+    with pytest.raises(InvalidInputError, match=r"'Mean'.*Remove a summary"):
+        read_matrix(store_cells(cells), **LONG)
+    for options in ({"raw_values": True}, {"is_weights": True}):
+        assert "Mean" in read_matrix(store_cells(cells), **options, **LONG)[1].row_ids
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its bytes are those of a patient's row")
+@pytest.mark.parametrize("row", ["Overall,ldl,4", "Person,Test,Result"], ids=["footer", "second_header"])
+def test_footer_or_header_that_resembles_a_patient_is_refused(tmp_path, row):
+    (path := tmp_path / "a.csv").write_text(f"patient,code,value\nann,ldl,3\nbob,ldl,5\n{row}\n")
+    with pytest.raises(InvalidInputError):
+        read_matrix(path, used_columns={"ldl"}, **LONG)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="the name resembles a list such as hb,bmi")
+def test_absent_code_with_a_comma_may_be_ignored():
+    cells = CELLS.assign(code=["Glucose", "Glucose", "b"])
+    assert read_matrix(cells, ignore_columns=["Glucose, fasting"], **LONG)[1].column_names == ["Glucose", "b"]

@@ -129,6 +129,14 @@ def test_decimal_commas_of_an_unread_column_make_a_dot_ambiguous(
     assert read_text(content, thousands=".", **options)[0][-1][-1] == 150811
 
 
+@pytest.mark.parametrize("delimiter", ",\t")
+def test_late_decimal_comma_of_an_unread_column_makes_a_dot_ambiguous(read_text, delimiter):
+    content = ("id:bmi:wbc\n" + "p0::7.500\n" * 300 + 'p1:"20,1":7.500\n').replace(":", delimiter)
+    with pytest.raises(InvalidInputError, match=r"decimal commas.*thousands="):
+        read_text(content, fractional_bits=1, used_columns={"wbc"})
+    assert read_text(content, fractional_bits=1, used_columns={"wbc"}, decimal=".")[0][-1] == [0, 15]
+
+
 def test_dot_among_hundreds_is_ambiguous(read_text):
     with pytest.raises(InvalidInputError, match=r"'1\.234'.*thousands="):
         read_text("id\tcost\np1\t987\np2\t1.234\n", fractional_bits=0)

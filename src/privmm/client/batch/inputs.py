@@ -7,6 +7,7 @@ import math
 import os
 import re
 import secrets
+import sys
 from collections.abc import Collection, Iterable, Mapping
 from functools import cached_property, partial
 from typing import Any
@@ -44,7 +45,7 @@ _MAX_COUNTED_ENTRY_COUNT = 1 << 22
 """A table that does not state its row count is read this far to count its rows. A longer one has no size."""
 _MAX_UNCHECKED_BYTES = 1 << 30
 """A larger input is hashed only if its shape is within the limits."""
-_READER_VERSION = 7
+_READER_VERSION = 8
 """Part of every key. Increment it when a release reads or scores an unchanged input differently, so that the
 outputs, spools, jobs and matrices of earlier releases are not used."""
 
@@ -282,17 +283,21 @@ def load_streams(inputs: Iterable[Input]) -> None:
     """Read every stream before a callback runs, whose query on the same connection would end it silently.
 
     A call may load a whole cohort. So once a function has returned no stream, none with its code is called.
+    That guess can be wrong, so it is not made once DuckDB, whose streams end without an error, is imported.
     """
     skipped_codes = set()
     for item in dict.fromkeys(inputs):
-        function = item.source.func if isinstance(item.source, partial) else item.source
-        code = (
-            function.__code__
-            if inspect.isfunction(function) or inspect.ismethod(function)
-            else type(function)
-        )
-        if code not in skipped_codes and not item.load_stream():
+        code = item.side, _get_definition(item.source)
+        if ("duckdb" in sys.modules or code not in skipped_codes) and not item.load_stream():
             skipped_codes.add(code)
+
+
+def _get_definition(source: Any) -> object:
+    if not callable(source):
+        return type(source)
+    if isinstance(source := inspect.unwrap(source), partial):
+        return _get_definition(source.func)
+    return getattr(source, "__code__", type(source))
 
 
 class InputListing:

@@ -116,9 +116,11 @@ class BatchOptions(OutputOptions):
             ("result_space", 0),
             ("client_memory", 1),
         ):
-            value = getattr(self, name)
-            if value is not None and not (isinstance(value, numbers.Integral) and int(value) >= minimum):
+            if (value := getattr(self, name)) is None:
+                continue
+            if not (isinstance(value, numbers.Integral) and int(value) >= minimum):
                 raise InvalidInputError(f"{name} must be an integer of at least {minimum}, not {value!r}")
+            object.__setattr__(self, name, int(value))
         for name in ("consumer", "progress"):
             if not (getattr(self, name) is None or callable(getattr(self, name))):
                 raise InvalidInputError(f"{name} must be a function, not {getattr(self, name)!r}")

@@ -53,15 +53,16 @@ class BlockStream:
 
     async def run(self) -> None:
         """Hold the lease until cancelled."""
-        self._reader = BlockReader(self._connection.transport.chunks.session, self._read_ahead_bytes)
         try:
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._follow_blocks())
-                tasks.create_task(self._report_progress())
-        except* PrivmmError as errors:
+            self._reader = BlockReader(self._connection.transport.chunks.session, self._read_ahead_bytes)
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._follow_blocks())
+                    tasks.create_task(self._report_progress())
+            finally:
+                self._reader.cancel_probes()
+        except* Exception as errors:  # Nothing awaits this coroutine.
             self.abort(errors.exceptions[0])
-        finally:
-            self._reader.cancel_probes()
 
     def abort(self, error: BaseException) -> None:
         """Make every wait raise `error`. A SystemExit or KeyboardInterrupt would end the event loop."""

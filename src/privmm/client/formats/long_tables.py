@@ -34,6 +34,8 @@ from privmm.errors import FailureKind, InvalidInputError
 
 _RUN_CELL_COUNT = 1 << 21
 _INTEGER_PATTERN = re.compile(r"-?[0-9]{1,30}")
+_STATISTIC_NAMES = frozenset({"mean", "average", "avg", "median", "count", "std", "minimum", "maximum"})
+"""In lower case. The footer of a cohort may have a real code. In weights, a feature may have such a name."""
 _COLUMN_ROLE = "is a column or a partition key of a long table. To make it a feature, add rows with that code"
 
 
@@ -70,6 +72,7 @@ class LongTable:
         self._description, self._dtype_bits = cells.description, cells.dtype_bits
         self._unread_names = dict.fromkeys(cells.unread_names, _COLUMN_ROLE)
         cache = options.get("cache", {})
+        self._formats_by_unused_codes = cache.setdefault("number formats", {})
         if "labels" not in cache:
             cache["labels"] = self._collect_labels()
         self._rows, self._codes, self._cell_count = cache["labels"]
@@ -126,8 +129,11 @@ class LongTable:
             columns = map(pa.concat_arrays, zip(*labels, strict=True))
             return [pc.dictionary_encode(column, "encode") for column in columns], np.concatenate(values)
 
+        formats = None
+        if unused_codes is not None:
+            formats = self._formats_by_unused_codes.setdefault(frozenset(unused_codes), {})
         with ExitStack() as resources:
-            cells = self._open_cells({**self._options, "skips_values": unused_codes is None}, resources)
+            cells = self._open_cells({**self._options, "number_formats": formats}, resources)
             cells.fill_value = self._options.get("fill_missing")  # type: ignore[assignment]
             cells.find_unused_rows = find_unused_rows if unused_codes is None or unused_codes else None
             blocks = resources.enter_context(closing(cells.read_blocks(converter, _RUN_CELL_COUNT)))
@@ -212,6 +218,8 @@ class LongTable:
             raise InvalidInputError(f"{subject} has floats such as {float_id!r}. Write integers, {advice}")
         # Such a row's code may be unused, so that its value refuses nothing.
         words = TOTAL_ROW_IDS | {name.lower() for name in self._unread_names if name and not name.isdecimal()}
+        if not self._options.get("is_weights"):
+            words |= _STATISTIC_NAMES
         if word := next((row_id for row_id in row_ids if row_id.lower() in words), None):
             raise InvalidInputError(
                 f"{subject} has {word!r}. Remove a summary or a repeated header, {advice}"

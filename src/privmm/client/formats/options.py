@@ -83,7 +83,7 @@ class ReadSettings(ReadOptions, total=False):
             because workers see the shape.
         listed_columns: Any other column of text is left out.
         omits_empty_columns: Whether an empty column counts as text for `listed_columns`.
-        skips_values: Whether only the labels of a long table are needed, so that every value is read as 0.
+        number_formats: For a pass over a long table's values: each text file's format, once it is scanned.
         memory_budget: For the values that the reader holds beyond one block.
         cache: Keeps what took a pass to learn, for later reads of the same source.
     """
@@ -95,7 +95,7 @@ class ReadSettings(ReadOptions, total=False):
     used_columns: Container[object] | None
     listed_columns: Container[str] | None
     omits_empty_columns: bool
-    skips_values: bool
+    number_formats: dict[Any, Any] | None
     memory_budget: MemoryBudget | None
     cache: dict[str, Any]
 

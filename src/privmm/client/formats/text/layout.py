@@ -2,7 +2,9 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
+
+import pyarrow as pa
 
 from privmm.client.formats.columns import is_id_name, select_columns
 from privmm.client.formats.names import format_names, is_counter, is_feature_id_name
@@ -12,7 +14,9 @@ from privmm.client.formats.text.header import describe_second_header, find_heade
 from privmm.client.formats.text.numbers import (
     QUANTITY_PATTERN,
     ZERO_PADDED_PATTERN,
+    NumberFormat,
     detect_number_format,
+    has_decimal_commas,
     is_label,
 )
 from privmm.client.formats.text.quoting import Record, parse_records
@@ -59,14 +63,13 @@ class TextLayout:
             data_lines = [row.raw_line for row in filled_rows]
             check_single_column(description, header_line, data_lines, delimiter, options)
         self._find_used_columns(filled_rows, options)
-        # The codes decide which values of a long table are read, so only its pass can sample them.
+        # The codes decide which values of a long table are read, so its pass scans them first.
         indexes = [] if options.get("long") else self.used_indexes
         other_indexes = set(range(field_count)) - {*indexes, reader.id_index}
-        self._other_cells = [row.cells[i] for row in rows for i in other_indexes if "," in row.get_cell(i)]
-        indexes = indexes[:_SAMPLE_COLUMN_COUNT]
-        self.detect_number_format(
-            ((row.line_number, row.get_cell(i)) for row in rows for i in indexes), options
-        )
+        other_cells = [row.cells[i] for row in rows for i in other_indexes if "," in row.get_cell(i)]
+        has_commas = has_decimal_commas(pa.array(other_cells, pa.string()))
+        cells = ((row.line_number, row.get_cell(i)) for row in rows for i in indexes[:_SAMPLE_COLUMN_COUNT])
+        self.set_number_format(detect_number_format(description, cells, has_commas, delimiter, options))
         self._apply_header(header.ambiguity if header else None, options)
         self.empty_columns = [index for index in empty_columns if index != reader.id_index]
         self.skips_empty_rows = reader.id_index is not None or bool(options.get("skip_empty_rows"))
@@ -102,11 +105,9 @@ class TextLayout:
         self.possible_id_index = indexes[0] if may_hide_ids and indexes[0] in self.used_indexes[:1] else None
         """The first column, if only the sample shows that it holds values. A later line may refute that."""
 
-    def detect_number_format(self, cells: Iterable[tuple[int, str]], options: ReadSettings) -> None:
-        """`cells` is a sample of the values that are read, each with its line number."""
-        reader, others = self.reader, self._other_cells
-        self.number_format = detect_number_format(reader.description, cells, others, self.delimiter, options)
-        reader.number_marks = {","} if self.number_format.has_decimal_commas else set()
+    def set_number_format(self, number_format: NumberFormat) -> None:
+        self.number_format = number_format
+        self.reader.number_marks = {","} if number_format.has_decimal_commas else set()
 
     def _apply_header(self, ambiguity: str | None, options: ReadSettings) -> None:
         """Make the columns bare without a header, or record which match must prove an ambiguous one."""

@@ -32,7 +32,7 @@ QUANTITY_PATTERN = re.compile(
 ZERO_PADDED_PATTERN = re.compile(r"^\s*0[0-9]+\s*$")
 _GROUPED_PATTERN = re.compile(r"[-+\u2212]?[1-9]\d{0,2}([.,'\s])\d{3}(?:\1\d{3})*(?:(?!\1)([.,])\d+)?")
 _DECIMAL_PATTERN = re.compile(r"[-+\u2212]?\d*([.,])\d+(e[-+]?\d+)?", re.IGNORECASE)
-_DECIMAL_COMMA_PATTERN = re.compile(r"[-+\u2212]?\d[\d.]*,\d+([eE][-+]?\d+)?\s*[%€]?")
+_DECIMAL_COMMA_PATTERN = re.compile(r"[-+\u2212<>]?[\d.'\s]*,\d+([eE][-+]?\d+)?\s*[%€]?")
 _DOT_GROUPED_PATTERN = r"^\s*[^0-9.]?[1-9][0-9]{0,2}\.[0-9]{3}\s*$"
 _HUNDREDS_PATTERN = r"^\s*[^0-9.]?[1-9][0-9]{2}\s*$"
 _NUMBER_PATTERN = r"^[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]{1,9})?$"
@@ -61,14 +61,14 @@ def is_label(cell: str) -> bool:
 def detect_number_format(
     description: str,
     cells: Iterable[tuple[int, str]],
-    other_cells: Iterable[str],
+    has_other_commas: bool,
     delimiter: str,
     options: ReadOptions,
 ) -> NumberFormat:
     """`cells` is a sample of the values, each with its line number.
 
-    `other_cells` are those of the columns that are not read. They may hold anything, such as the list `1,5`,
-    so they make a dot ambiguous, but never decide the format.
+    `has_other_commas` is whether a cell that is not read has a decimal comma. Such a cell may hold anything,
+    such as the list `1,5`, so it makes a dot ambiguous, but never decides the format.
     """
     decimal, thousands = options.get("decimal"), options.get("thousands")
     if decimal or thousands:
@@ -80,7 +80,7 @@ def detect_number_format(
             decimal = decimal or match[2]
         elif match := _DECIMAL_PATTERN.fullmatch(cell):
             decimal = decimal or match[1]
-    has_commas = decimal == "," or (decimal is None and any(map(_has_decimal_comma, other_cells)))
+    has_commas = decimal == "," or (decimal is None and has_other_commas)
     is_dot_ambiguous = decimal is None and (delimiter == ";" or has_commas)
     for separator, (line_number, cell) in separators.items():
         if (separator == "," and decimal is None) or (separator == "." and is_dot_ambiguous):
@@ -91,8 +91,28 @@ def detect_number_format(
     )
 
 
-def _has_decimal_comma(cell: str) -> bool:
-    return "," in cell and _DECIMAL_COMMA_PATTERN.fullmatch(cell) is not None
+def has_decimal_commas(cells: Any) -> bool:
+    """Return whether any of an Arrow array of strings is a number with a decimal comma."""
+    examples = find_examples(cells.filter(pc.match_substring(cells, ",")))
+    return any(_DECIMAL_COMMA_PATTERN.fullmatch(shape.strip()) for shape in examples)
+
+
+def find_examples(cells: Any) -> dict[str, int]:
+    """Return the index of the first cell of each shape: its text, with 1 for every digit but a leading 0.
+
+    Cells of one shape are the same evidence of a number format. `cells` must not be a slice.
+    """
+    if not len(cells):
+        return {}
+    _, offsets, data = cells.buffers()
+    characters = np.frombuffer(data or b"", np.uint8)
+    is_digit = (characters >= ord("0")) & (characters <= ord("9"))
+    follows_digit = np.append(False, is_digit)
+    follows_digit[np.frombuffer(offsets, np.int32, len(cells))] = False
+    characters = np.where(is_digit & (follows_digit[:-1] | (characters != ord("0"))), ord("1"), characters)
+    shapes = pa.StringArray.from_buffers(len(cells), offsets, pa.py_buffer(characters)).dictionary_encode()
+    _, indexes = np.unique(shapes.indices, return_index=True)
+    return dict(zip(shapes.dictionary.to_pylist(), indexes.tolist(), strict=True))
 
 
 def check_dots(cells: Any, column_count: int, number_format: NumberFormat, locate: CellLocator) -> bool:

@@ -16,6 +16,7 @@ from typing import Any, TextIO
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from privmm.client.formats.locations import FileStatus, LocalLocation
 from privmm.client.formats.names import TOTAL_ROW_IDS, format_ids, may_hold_any_text
@@ -28,9 +29,14 @@ from privmm.client.formats.text.decoding import decode_stream, remove_byte_order
 from privmm.client.formats.text.delimiter import has_other_delimiter
 from privmm.client.formats.text.layout import TextLayout
 from privmm.client.formats.text.numbers import (
+    QUANTITY_PATTERN,
     ZERO_PADDED_PATTERN,
     CellReplacer,
+    NumberFormat,
     check_dots,
+    detect_number_format,
+    find_examples,
+    has_decimal_commas,
     is_label,
     parse_cells,
 )
@@ -48,12 +54,47 @@ _ParsedSegment = tuple[IntegerBlock, list[str], dict[str, Any]]
 
 
 def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -> MatrixReader:
-    description, suffix = str(status.location), get_suffix(status.location)
+    description = str(status.location)
     if declaration := read_declaration(status.location, not options.get("raw_values")):
         check_unscaled(description, declaration.fractional_bits, options)
         given_options: Any = {name: value for name, value in options.items() if value is not None}
         options = declaration.options | given_options
     options = _check_options(options)
+    layout, segments = _open_segments(status, options, resources)
+    reader = layout.reader
+
+    def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
+        parser, formats = _SegmentParser(layout, converter, options), options.get("number_formats")
+        if formats is not None and layout.number_format.is_decimal_assumed:
+            if status not in formats:
+                with ExitStack() as scan_resources:
+                    _, scanned_segments = _open_segments(status, options, scan_resources)
+                    formats[status] = parser.scan_number_format(scanned_segments)
+            layout.set_number_format(formats[status])
+        for block, row_ids, labels in map_in_threads(parser.parse_segment, segments):
+            reader.add_labels(len(block), labels)
+            if reader.row_ids is not None:
+                reader.row_ids += row_ids
+            yield block
+        if len(reader.number_marks) > 1:
+            raise InvalidInputError(
+                f"{description} has decimal commas in a column that is not read, so the '.' in its values is "
+                "either a decimal mark or a thousands separator. Set decimal='.' or thousands='.'."
+            )
+        last_id = reader.row_ids[-1] if reader.row_ids else ""
+        if options.get("id_column") is None and last_id.lower() in TOTAL_ROW_IDS:
+            raise InvalidInputError(
+                f"{description} ends with a row {last_id!r}. Remove it if it is a summary, "
+                f"or set id_column={reader.id_index} to read it as data."
+            )
+
+    return reader.set_pass(None, read_blocks)
+
+
+def _open_segments(
+    status: FileStatus, options: ReadSettings, resources: ExitStack
+) -> tuple[TextLayout, Iterator[tuple[int, str]]]:
+    description, suffix = str(status.location), get_suffix(status.location)
     is_remote = not isinstance(status.location, LocalLocation)
     source = status.location.open_input(status) if is_remote else pa.OSFile(os.fsencode(description))
     resources.enter_context(source)
@@ -81,24 +122,7 @@ def open_text(status: FileStatus, options: ReadSettings, resources: ExitStack) -
     ):
         options = {**options, "delimiter": "\t"}
     layout = TextLayout(description, sample, first_line, options)
-    reader = layout.reader
-
-    def read_blocks(converter: ValueConverter, preferred_row_count: int) -> Generator[IntegerBlock]:
-        segments = _read_segments(description, file, sample[layout.first_data_line - first_line :], layout)
-        parser = _SegmentParser(layout, converter, options)
-        for block, row_ids, labels in parser.parse_segments(segments):
-            reader.add_labels(len(block), labels)
-            if reader.row_ids is not None:
-                reader.row_ids += row_ids
-            yield block
-        last_id = reader.row_ids[-1] if reader.row_ids else ""
-        if options.get("id_column") is None and last_id.lower() in TOTAL_ROW_IDS:
-            raise InvalidInputError(
-                f"{description} ends with a row {last_id!r}. Remove it if it is a summary, "
-                f"or set id_column={reader.id_index} to read it as data."
-            )
-
-    return reader.set_pass(None, read_blocks)
+    return layout, _read_segments(description, file, sample[layout.first_data_line - first_line :], layout)
 
 
 def _check_options(options: ReadSettings) -> ReadSettings:
@@ -171,23 +195,48 @@ class _SegmentParser:
             and not any(is_label(names[index]) for index in layout.used_indexes)
             and options.get("row_count") is None
         )
-        self._needs_number_format = bool(options.get("long")) and not options.get("skips_values")
+        id_indexes = [] if reader.id_index is None else [reader.id_index]
+        self._is_used = np.isin(np.arange(layout.field_count), layout.used_indexes + id_indexes)
 
-    def parse_segments(self, segments: Iterator[tuple[int, str]]) -> Iterator[_ParsedSegment]:
-        """The first values that a long table reads give the number format, which later segments need."""
-        while self._needs_number_format and (segment := next(segments, None)):
-            yield self._parse_segment(segment)
-        yield from map_in_threads(self._parse_segment, segments)
+    def scan_number_format(self, segments: Iterator[tuple[int, str]]) -> NumberFormat:
+        """Detect the format of a long table from all rows, since a sample may lack any of its codes."""
+        examples, has_commas = dict[str, tuple[int, str]](), False
+        for segment_examples, segment_has_commas in map_in_threads(self._scan_segment, segments):
+            examples, has_commas = segment_examples | examples, has_commas or segment_has_commas
+        sample, description, delimiter = sorted(examples.values()), self._description, self._layout.delimiter
+        number_format = detect_number_format(description, sample, has_commas, delimiter, self._options)
+        cells = pa.array([cell for _, cell in sample], pa.string())
+        check_dots(cells, 1, number_format, lambda row, _: f"{description}, line {sample[row][0]}")
+        return number_format
 
-    def _parse_segment(self, segment: tuple[int, str]) -> _ParsedSegment:
+    def _scan_segment(self, segment: tuple[int, str]) -> tuple[dict[str, tuple[int, str]], bool]:
+        """Return a used value and its line for each shape, and whether another cell has a decimal comma."""
+        cells, line_numbers, get_column = self._split_segment(segment)
+        reader, is_used = self._layout.reader, np.tile(self._is_value, (len(line_numbers), 1))
+        if reader.find_unused_rows and line_numbers:
+            is_used[reader.find_unused_rows(len(line_numbers), reader.read_labels(get_column))] = False
+        values, rows = pc.utf8_trim_whitespace(cells.filter(is_used.ravel())), np.nonzero(is_used)[0]
+        examples = {
+            shape: (line_numbers[rows[index]], values[index].as_py())
+            for shape, index in find_examples(values).items()
+            if QUANTITY_PATTERN.fullmatch(shape)
+        }
+        return examples, self._has_unread_commas(segment[1], cells, is_used.ravel())
+
+    def _has_unread_commas(self, text: str, cells: Any, is_used: NDArray[np.bool_]) -> bool:
+        may_have_commas = ('"' if self._layout.delimiter == "," else ",") in text
+        return may_have_commas and has_decimal_commas(cells.filter(~is_used))
+
+    def _split_segment(self, segment: tuple[int, str]) -> tuple[Any, Sequence[int], Callable[[int], Any]]:
+        """Return the row-major cells, each row's line number, and a function that takes a column by index."""
+        cells, line_numbers = self._split_plain_lines(*segment) or self._split_records(*segment)
+        row_starts = np.arange(len(line_numbers)) * self._layout.field_count
+        return cells, line_numbers, lambda index: pc.utf8_trim_whitespace(cells.take(row_starts + index))
+
+    def parse_segment(self, segment: tuple[int, str]) -> _ParsedSegment:
         """Return the values, the row IDs, and the labels of a long table."""
         layout, reader = self._layout, self._layout.reader
-        cells, line_numbers = self._split_plain_lines(*segment) or self._split_records(*segment)
-        row_starts = np.arange(len(line_numbers)) * layout.field_count
-
-        def get_column(index: int) -> Any:
-            return pc.utf8_trim_whitespace(cells.take(row_starts + index))
-
+        cells, line_numbers, get_column = self._split_segment(segment)
         row_ids = [] if reader.id_index is None else get_column(reader.id_index).to_pylist()
         locate = partial(self._locate_cell, line_numbers, row_ids)
         if reader.id_index is not None:
@@ -206,16 +255,17 @@ class _SegmentParser:
                     f"id_column={id_index} if its column holds them, or id_column=False if it holds values."
                 )
         labels = reader.read_labels(get_column)
+        # Only the first lines of a wide table were sampled.
+        if (
+            layout.number_format.is_decimal_assumed
+            and not (self._options.get("long") or self._is_used.all())
+            and self._has_unread_commas(segment[1], cells, np.tile(self._is_used, len(line_numbers)))
+        ):
+            reader.number_marks.add(",")
         if not self._is_value.all():
             cells = cells.filter(np.tile(self._is_value, len(line_numbers)))
-        is_unused = np.zeros(len(line_numbers), bool)
         if reader.find_unused_rows and line_numbers:
-            is_unused = reader.find_unused_rows(len(line_numbers), labels)
-            cells = pc.if_else(is_unused, "0", cells)
-        if self._needs_number_format and len(rows := np.flatnonzero(~is_unused)[:_MAX_SAMPLE_LINE_COUNT]):
-            sample = [(line_numbers[row], cells[row].as_py().strip()) for row in rows.tolist()]
-            layout.detect_number_format(sample, self._options)
-            self._needs_number_format = False
+            cells = pc.if_else(reader.find_unused_rows(len(line_numbers), labels), "0", cells)
         own_cells = cells  # Only the file's own numbers show its dialect.
         if self._replacer:
             replacements = self._replacer.find_replacements(
