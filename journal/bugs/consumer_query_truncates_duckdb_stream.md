@@ -12,6 +12,6 @@
 
 **Cost.** Streams no longer overlap the jobs, and one function of each definition gets one more call.
 
-**Limit.** A single definition that returns an array first and a stream later is not protected. api.md says so.
+**Limit.** A single definition that returns an array first and a stream later is protected only [once DuckDB is imported](decorated_loaders_corrupt_duckdb_stream.md). api.md says so.
 
 **Tests.** `test_consumer_starts_after_every_query_is_read` in `tests/cli/test_batch_sources.py`; `test_every_stream_is_read_before_a_callback_runs` in `tests/cli/test_batch_functions.py`.

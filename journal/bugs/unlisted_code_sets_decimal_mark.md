@@ -6,7 +6,7 @@
 
 **Cause.** The number format was detected from the whole column of values.
 
-**Fix.** The first 200 values that the pass reads decide the mark, at whatever line they are. Other cells can make a dot ambiguous, but never decide. Segments are parsed on one thread until the first such value.
+**Fix.** Only the values that are read decide the mark. Other cells can make a dot ambiguous, but never decide. [The whole file is scanned](../decimal-mark-of-long-tables.md), since two fixes with a sample failed.
 
 **A first fix** filtered the file's first 200 lines. It refused a valid export with decimal commas that is sorted by code and starts with an unlisted one.
 
