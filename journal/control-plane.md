@@ -62,3 +62,8 @@ The [checkpoints](chunk-deletion.md) added 6 ms to the commits and 10 ms to the 
 
 With the first four, an idle 32-core machine measured p50 96, 106 and 95 ms, against 92, 89 and 99 on 0.4.0. The last two halved the main processes' remaining excess of CPU time, in three noisy runs.
 etcd's timer slack was no cause: a write took 5.1 and 5.4 ms with it, and 4.5 and 5.6 without.
+
+## The order of CI's files
+
+pytest-xdist starts the files with the most tests first, so files of a few long tests came last. With one run's 11,050 s of tests on 12 processes, that order calculates to 1,092 s.
+An estimate by directory gives 1,006 s, and that run took 1,036. The times of six more files give about 940 s by calculation, against a floor of 921. Any further gain needs shorter tests.

@@ -1,6 +1,7 @@
 import gc
 import os
 from collections import Counter
+from pathlib import Path
 
 import psutil
 import pytest
@@ -11,6 +12,15 @@ from privmm.machine import raise_file_limit
 
 TEST_DURATIONS_S = {"audit": 60, "cluster": 20, "deploy": 10, "metadata": 8, "upgrade": 8}
 """By directory: a rough mean for one test. It is about 1 s in the others."""
+FILE_DURATIONS_S = {
+    "cli/test_demo.py": 70,
+    "cli/test_etcd_operations.py": 90,
+    "client/test_source_equivalence.py": 130,
+    "field/test_compilation.py": 200,
+    "scheduling/test_simulation.py": 390,
+    "scheduling/test_slow_fleets.py": 110,
+}
+"""The files that take far longer than that mean predicts. `--junitxml` gives the times."""
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -53,7 +63,7 @@ def pytest_runtest_makereport():
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
     """Start the longest files first, so that the test processes end together."""
-    durations_s = Counter()
+    durations_s = Counter({Path(__file__).parent / name: time_s for name, time_s in FILE_DURATIONS_S.items()})
     for item in items:
         durations_s[item.path] += TEST_DURATIONS_S.get(item.path.parent.name, 1)
     items.sort(key=lambda item: (-durations_s[item.path], item.path))
