@@ -463,7 +463,7 @@ def _iterate_codes(transposed: bool, problem: Problem, fleet: FleetSummary) -> I
     entry_count = problem.job_count * (problem.inner * (a.width + b.width) + a.width * b.width)
     max_bytes = minimum * BYTES_PER_RESIDUE * problem.prime_count * entry_count
     # If the smallest code moves its bytes this quickly, pricing the large ones takes longer than they save.
-    is_brief = max_bytes / _get_total_shard_rate(fleet) < JOB_LATENCY_S and _has_balanced_code(problem, fleet)
+    is_brief = max_bytes / _get_total_shard_rate(fleet) < JOB_LATENCY_S
     max_fraction = _BALANCED_RECOVERY_FRACTION if is_brief else 1
     limits = {
         max(minimum, int(min(fraction, max_fraction) * fleet.planned_count))
