@@ -26,7 +26,7 @@ A code is *balanced* if its R is at most 0.57 of the fleet. Only such a code kee
 | The candidate's own (before) | A slower plan lowers its own price: 521 stripes in place of 71. |
 | The best of all plans, as first proposed | **It breaks the promise.** Two simulated mixed fleets rose from 1.92x and 1.76x to 2.19x and 2.57x. A user measures one plan on both fleets, and the fastest plan may have the worst ratio. |
 | The best among plans with about the same R | Every ratio held, but six simulated cases on slow links took 7 to 57% longer, and a mixed fleet 20%. |
-| **The best of the same code** | Every ratio held. The 19 cases that changed took 0.48 to 1.05 of their time. That run preceded the 5% of rule 2 and the exception of rule 1. |
+| **The best of the same code** | Every ratio held. The 17 cases that changed took 0.48 to 1.05 of their time. That run preceded the 5% of rule 2 and the exception of rule 1. |
 
 So a plan that is worse in every estimate can still win, where it alone keeps the promise. With 100 slow workers and T = 25, a large job is estimated at 595 s with K = 3 (1.93x), and at 187 s with K = 13 (2.9x). The promise is fixed, so K = 13 is not eligible.
 
