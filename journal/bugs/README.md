@@ -47,9 +47,13 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [short_uplink_outage_stops_dealing](short_uplink_outage_stops_dealing.md) | Open in part. Shorter timeouts caused it. |
 | [resubmission_of_aligned_pair_fails](resubmission_of_aligned_pair_fails.md) | Open. No fix was tried. |
 | [inner_parts_fail_result_bits](inner_parts_fail_result_bits.md) | Open. No fix was tried. |
-| [wide_product_chunks_read_repeatedly](wide_product_chunks_read_repeatedly.md) | Open. No fix was tried. |
 | [applied_index_flip_breaks_cold_start](applied_index_flip_breaks_cold_start.md) | Open in part: a seed that the others refuse for another cause. |
 | [upgrade_rollback_does_not_start](upgrade_rollback_does_not_start.md) | Open, for a copy without `credential/`. |
+| [stored_products_exceed_client_memory](stored_products_exceed_client_memory.md) | Open in part: row IDs and Parquet metadata. |
+| [long_footer_of_statistics_is_scored](long_footer_of_statistics_is_scored.md) | Open in part: a row that resembles a patient's. |
+| [restore_drops_access_horizon](restore_drops_access_horizon.md) | Open in part: an idle client's abandoned policy. |
+| [one_code_for_large_thresholds](one_code_for_large_thresholds.md) | Fixed. Where the workers limit such a fleet, no code keeps 2x. |
+| [slow_shard_is_worse_than_none](slow_shard_is_worse_than_none.md) | Open in part: no reuse, or a client on a coordinator's machine. |
 
 ## Found in 0.4.0, and in its fixes
 
@@ -194,6 +198,42 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [uploaded_long_table_matches_by_position](uploaded_long_table_matches_by_position.md)
 - [utf16_without_bom_wrong_cause](utf16_without_bom_wrong_cause.md)
 - [wide_product_chunks_read_repeatedly](wide_product_chunks_read_repeatedly.md)
+
+## Found in those fixes' repairs, and in the work on speed
+
+- [auto_abandons_peer_paths](auto_abandons_peer_paths.md)
+- [bare_model_disables_code_checks](bare_model_disables_code_checks.md)
+- [batch_on_peer_paths_changes_its_code](batch_on_peer_paths_changes_its_code.md)
+- [cached_method_source_ends_batch](cached_method_source_ends_batch.md)
+- [consumer_query_truncates_duckdb_stream](consumer_query_truncates_duckdb_stream.md)
+- [decimal_codes_lose_leading_zeros](decimal_codes_lose_leading_zeros.md)
+- [decorated_loaders_corrupt_duckdb_stream](decorated_loaders_corrupt_duckdb_stream.md)
+- [dry_run_outage_is_not_retryable](dry_run_outage_is_not_retryable.md)
+- [false_alarm_withdraws_majority](false_alarm_withdraws_majority.md)
+- [former_store_deletes_restored_matrix](former_store_deletes_restored_matrix.md)
+- [full_disk_evicts_needed_model](full_disk_evicts_needed_model.md)
+- [infinity_blames_valid_decimal](infinity_blames_valid_decimal.md)
+- [input_errors_have_wrong_kind](input_errors_have_wrong_kind.md)
+- [lagging_part_reads_remote_blocks](lagging_part_reads_remote_blocks.md)
+- [late_decimal_commas_are_ignored](late_decimal_commas_are_ignored.md)
+- [long_decimal_commas_are_refused](long_decimal_commas_are_refused.md)
+- [long_footer_of_statistics_is_scored](long_footer_of_statistics_is_scored.md)
+- [long_ignore_list_has_no_effect](long_ignore_list_has_no_effect.md)
+- [long_parts_without_part_zero](long_parts_without_part_zero.md)
+- [long_second_header_becomes_patient](long_second_header_becomes_patient.md)
+- [models_in_transit_are_evicted](models_in_transit_are_evicted.md)
+- [numpy_client_memory_stops_streaming](numpy_client_memory_stops_streaming.md)
+- [one_code_for_large_thresholds](one_code_for_large_thresholds.md)
+- [recent_jobs_do_not_reset_idle_time](recent_jobs_do_not_reset_idle_time.md)
+- [restore_drops_access_horizon](restore_drops_access_horizon.md)
+- [saved_deferral_ends_quorum](saved_deferral_ends_quorum.md)
+- [second_operator_writes_stale_version](second_operator_writes_stale_version.md)
+- [second_start_on_old_store](second_start_on_old_store.md)
+- [silent_worker_blocks_dealt_models](silent_worker_blocks_dealt_models.md)
+- [slow_shard_is_worse_than_none](slow_shard_is_worse_than_none.md)
+- [small_job_gets_hundreds_of_cells](small_job_gets_hundreds_of_cells.md)
+- [unlisted_code_sets_decimal_mark](unlisted_code_sets_decimal_mark.md)
+- [unusable_worker_blocks_replacements](unusable_worker_blocks_replacements.md)
 
 ## Ended by a redesign in 0.4.0
 
