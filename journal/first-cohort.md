@@ -31,7 +31,7 @@ A model costs 32 x 270 / 213 = 40.6 shares, or 9.7 GB. No dealing can cost under
 | 14 spare dealers in place of 27, once all liars are excluded | 5.8% of the dealt bytes, about 9 s | Not built. Ten lost workers leave four, and a dealing without spares is sent directly, at 6.7 times the bytes. |
 | Fewer dealers | Nothing: the masks' slices weigh more | |
 | No shares before the liars are excluded | 11 GB of the first minutes' dealings | Not built. Only tasks expose the liars. A liar as a recipient costs a MAC, and no bytes. |
-| Fewer waves | Nothing: on real machines, most models cost exactly one dealing, and the others up to 11% more | |
+| Fewer waves | Nothing: on real machines, most models cost exactly one dealing, and the others up to 27% more | |
 
 ## Two cohorts together
 
@@ -74,4 +74,4 @@ A pause of the peer paths sends everything directly, and [the limits on a dealin
 | The slower half of the recipients | Three times the faster half's time, and 2 s | Only those get tiles directly, and no pause follows. |
 
 A simulation of 100 workers with every pull, on saturated coordinators, had these faults: every 3 s one coordinator froze for 0.2 to 2 s and a tenth of the workers for 0.1 to 1 s; three workers went silent for 12 s and left; the leader lost power.
-In 230 s it had no pause and no direct tile, and only the three silent collectors lost their role. The simulator has no handshakes. On real machines, with 50 and with 150 workers, no model of the first cohort was sent directly.
+In 230 s it had no pause and no direct tile, and only the three silent collectors lost their role. A second run, on later code, sent 7 MB directly. The simulator has no handshakes. On real machines, with 50 and with 150 workers, no model of the first cohort was sent directly.

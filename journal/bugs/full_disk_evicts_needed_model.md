@@ -8,11 +8,13 @@
 
 **Fix.** While the disk is full, up to an eighth of the memory holds unwritten shares before a file is evicted. The memory evicts shares that are on disk first, so those stay.
 
-| Simulated at a twelfth of the size: five cohorts, one part stalled for 73 jobs | Shares lost by 23 workers | Share GB a job |
-|---|---|---|
-| Before | 120 | 0.290 |
-| The paced lookahead counts every input that was sent for a running job, and few lacking workers get no wave | 150 | 0.276 |
-| **The overflow stays in memory** | 0 | 0.244 |
+| Simulated at a twelfth of the size: five cohorts, one part stalled for 73 jobs | Shares lost by 23 workers | Share GB a job | End, s |
+|---|---|---|---|
+| Before | 120 | 0.290 | 1,696 |
+| The paced lookahead counts every input that was sent for a running job, and few lacking workers get no wave | 150 | 0.276 | 1,735 |
+| **The overflow stays in memory** | 0 | 0.244 | 1,842 |
+
+The fix gained no time there. The stalled part ended alone, over 600 s after the others, at the rate of its remote reads. That tail, which [the rules of locality](../locality.md) address, set the end.
 
 **Wrong guess: that the lookahead could prevent it.** With that bound the run was identical until the first eviction. The last stripes of a cohort are ordered by the near lookahead, 21 jobs before their use.
 Bounding that too would delay them by 70 s, after which the leading parts need them, and it would leave the workers idle. Only stopping those parts would avoid the overflow.
