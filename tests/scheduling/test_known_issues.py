@@ -4,8 +4,10 @@ from unittest.mock import Mock
 
 import pytest
 
+from privmm.planning.cost_model import LinkRates
 from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
 from privmm.testing.simulator.worker import SimulatedProfile
+from tests.scheduling.test_shard_speeds import create_cluster
 
 PROFILE = SimulatedProfile(1e10, 5e7)
 
@@ -16,6 +18,14 @@ def expect_failure(value, reason):
 
 def build_grid(cohort_count, model_count, shape):
     return [SimulatedJob(f"a{a}", f"b{b}", shape) for a in range(cohort_count) for b in range(model_count)]
+
+
+@pytest.mark.parametrize("slowdown", [1, expect_failure(5, "no shard is suspended behind slow links")])
+def test_slow_shard_behind_slow_links_costs_no_more_than_its_absence(slowdown):
+    jobs, rates = build_grid(1, 1, (20_000, 4000, 1000)), (LinkRates(2e8, 2e8, 4e8),)
+    two_shards_s = create_cluster([20, 20], coordinator_rates=2 * rates).run_jobs(jobs)
+    duration_s = create_cluster([20 * slowdown, 20, 20], coordinator_rates=3 * rates).run_jobs(jobs)
+    assert duration_s <= 1.25 * two_shards_s
 
 
 @pytest.mark.parametrize("uplink_bytes_per_second", [2e7, 1.5e6])

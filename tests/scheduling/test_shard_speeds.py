@@ -3,7 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.hostile_fleet.scenarios import force_splits
+from benchmarks.hostile_fleet.scenarios import (
+    CASES,
+    build_coordinator_rates,
+    build_jobs,
+    build_profile,
+    force_splits,
+)
 from privmm.coding.parameters import Layout
 from privmm.scheduling import events
 from privmm.testing.simulator.cluster import Settings, SimulatedCluster, SimulatedJob
@@ -14,8 +20,8 @@ from tests.scheduling.harness import Harness, build_spec
 JOB = SimulatedJob("a", "b", (120_000, 64, 256))
 
 
-def create_cluster(slowdowns, macs_per_second=2e10):
-    settings = Settings(3, len(slowdowns), 256 << 20, data_path="direct")
+def create_cluster(slowdowns, macs_per_second=2e10, coordinator_rates=()):
+    settings = Settings(3, len(slowdowns), 256 << 20, coordinator_rates, data_path="direct")
     cluster = SimulatedCluster(settings, [SimulatedProfile(macs_per_second, 1e9)] * 12)
     for shard, slowdown in zip(cluster.shards.values(), slowdowns, strict=True):
         reserve_time = shard.processor.reserve_time
@@ -71,6 +77,18 @@ def test_no_shard_is_suspended_while_a_consumer_is_on_a_coordinators_machine():
     cluster.clients["part"] = SimulatedClient(cluster.clock, cluster.links[0])
     cluster.submit_jobs([SimulatedJob("a", "b", (60_000, 4000, 1000), "part")])
     assert not cluster.clock.run_until(lambda: len(cluster.scheduler.fleet.live_shards) < 3, 60)
+
+
+@pytest.mark.parametrize("total_bytes_per_second", [2.4e7, 1.3e7])
+def test_no_healthy_shard_is_suspended_while_the_coordinators_links_are_the_limit(total_bytes_per_second):
+    case = CASES["cpu/grid/cold"].scale_rates(5)
+    settings = Settings(6, 4, coordinator_rates=build_coordinator_rates(total_bytes_per_second))
+    cluster = SimulatedCluster(settings, [build_profile(case, 1)] * 60)
+    job_count, fleet = len(cluster.submit_jobs(build_jobs(case))), cluster.scheduler.fleet
+    assert cluster.clock.run_until(
+        lambda: len(cluster.finish_times) == job_count or len(fleet.live_shards) < 4, 600
+    )
+    assert len(fleet.live_shards) == 4
 
 
 def test_slow_shard_keeps_its_part_while_the_started_jobs_need_its_disk():

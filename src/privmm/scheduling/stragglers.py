@@ -120,7 +120,11 @@ class Stragglers:
         return None
 
     def _may_suspend(self, shard: FleetShard, suspended: list[FleetShard]) -> bool:
-        """A consumer on a coordinator's machine needs that machine's shards, and `Locality` relieves them."""
+        """A consumer on a coordinator's machine needs that machine's shards, and `Locality` relieves them.
+
+        If the coordinators' links are the limit, `busy_s` is no measure of speed: it omits the time that
+        bytes wait for the link, so a shard whose link is full may seem idle.
+        """
         name, usage, cells = shard.coordinator, self._usages[shard], self._window.cells.values()
         size_bytes = shard.queued_bytes + sum(
             c.size_bytes for c in cells if c.block and c.block.shard is shard
@@ -131,4 +135,5 @@ class Stragglers:
             and all(other.coordinator == name for other in suspended)
             and name not in self._fleet.required_disks
             and all(len(job.spec.local_coordinators) != 1 for job in self._window.jobs.values())
+            and not any(job.spec.shard_bytes_per_second for job in self._window.jobs.values())
         )
