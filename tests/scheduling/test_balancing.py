@@ -1,5 +1,6 @@
 """Segments go to the least loaded machines, ahead of need and away from slow shards."""
 
+import itertools
 from collections import Counter
 
 import pytest
@@ -208,3 +209,18 @@ def test_a_newcomer_awaits_only_what_fits_beside_the_shares_in_use_but_joins_eac
     assert harness.list_ordered_shares("newcomer") == ["b1-0"]  # The cells of b0 have all their tasks.
     add_job(harness, "later", 1, a="next", b="b0", group=(6,))
     assert harness.list_ordered_shares("newcomer") == ["b1-0", "next-0"]
+
+
+def test_consumers_over_their_quota_do_not_bring_later_inputs_into_the_lookahead(monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_LOOKAHEAD_CELL_COUNT", 40)
+    monkeypatch.setattr(tuning, "PACED_LOOKAHEAD_BLOCK_COUNT", 0)
+    harness = create_harness(3_700_000, ["b-0", *(f"a0-{index}" for index in range(20))])
+    monkeypatch.setattr(harness.scheduler.window, "_find_full_consumers", lambda: {"c1", "c2"})
+    for index, name in itertools.product(range(3), ("c0", "c1", "c2")):
+        options = {"consumer": name, "local_coordinators": frozenset([name]), "group": (index,)}
+        spec = build_spec(
+            f"{name}x{index}", 20, a=f"a{index}", b="b", reused="ab", paths=DEALT_PATHS, **options
+        )
+        harness.send_event(events.StartJob(spec))
+    harness.advance()
+    assert not harness.list_orders()

@@ -127,7 +127,7 @@ class Prefetcher:
             ),
             (
                 Demand(job, window.list_reused_shares(job, index, part_index))
-                for job, index in window.iterate_pending_blocks()
+                for job, index in window.iterate_pending_blocks(is_long_term=True)
                 if index not in job.early_cells or job.early_cells[index].missing_count > 0
                 for part_index in range(job.spec.layout.a.part_count)
             ),

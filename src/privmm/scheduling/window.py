@@ -62,15 +62,19 @@ class Window:
         self.jobs[spec.run.run_id] = Job(spec, next(self._ids), pending, threshold, size_bytes)
         self.may_open = True
 
-    def iterate_pending_blocks(self) -> Iterator[PendingBlock]:
+    def iterate_pending_blocks(self, is_long_term: bool = False) -> Iterator[PendingBlock]:
         """Yield the blocks that have yet to open, in the order in which they are expected to.
 
         The blocks of `stalled_jobs` are left out, and those of a consumer that is over its quota come last.
+        With `is_long_term`, a consumer on a coordinator's machine keeps its turns. It seldom stays over its
+        quota, and the others' blocks alone would reach several inputs further ahead.
         """
         full_ids, tiers = self._find_full_consumers(), defaultdict[tuple[bool, int], list[Job]](list)
         for job in self.jobs.values():
             if job.pending and job not in self.stalled_jobs:
-                tiers[job.spec.run.consumer_id in full_ids, job.spec.size_class].append(job)
+                keeps_turns = is_long_term and bool(job.spec.local_coordinators)
+                is_last = job.spec.run.consumer_id in full_ids and not keeps_turns
+                tiers[is_last, job.spec.size_class].append(job)
         for key in sorted(tiers):
             yield from self.locality.merge_blocks(tiers[key])
 
