@@ -8,6 +8,7 @@ import shutil
 import stat
 import threading
 from functools import partial
+from unittest import mock
 
 import pytest
 
@@ -239,6 +240,59 @@ async def test_deletion_in_the_former_store_spares_a_matrix_restored_on_the_pres
         await check_matrix(cluster, node, "m")
         await cluster.write_record(MatrixRecord, "m", None)
         await wait_until_async(lambda: list_owners(cluster) == {"later"})
+
+
+def track_durable_lists(monkeypatch, directory):
+    """Return the chunk lists that a power loss would leave in `directory`. Its fsyncs update them."""
+    contents, fsync = {}, os.fsync
+
+    def read_lists():
+        contents.clear()
+        contents.update({path: path.read_bytes() for path in directory.glob("*.txt")})
+
+    def record_fsync(descriptor):
+        fsync(descriptor)
+        if os.path.samestat(os.fstat(descriptor), directory.stat()):
+            read_lists()
+
+    read_lists()
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    return contents
+
+
+async def test_power_loss_restores_no_list_that_releases_a_restored_matrix(tmp_path, monkeypatch):
+    async with ChunkCluster(tmp_path, 1, with_maintenance=True) as cluster:
+        [node], present_directory = cluster.nodes, tmp_path / "present"
+        await create_matrix(cluster, "m")
+        matrix = cluster.catalog.get(MatrixRecord, "m")
+        await restart_on_store(cluster, present_directory)
+        durable_lists = track_durable_lists(monkeypatch, node.chunk_directory / "state")
+        await cluster.write_record(MatrixRecord, "m", matrix)
+        start = node.start
+
+        async def start_after_power_loss(*arguments, **options):
+            for path, content in durable_lists.items():
+                path.write_bytes(content)
+            await start(*arguments, **options)
+
+        with mock.patch.object(node, "start", start_after_power_loss):
+            await restart_on_store(cluster, tmp_path)
+        await cluster.write_record(MatrixRecord, "m", None)
+        await write_obsolete_chunk(cluster, "orphan")
+        await wait_until_async(lambda: "orphan" not in list_owners(cluster))
+        await restart_on_store(cluster, present_directory)
+        await check_matrix(cluster, node, "m")
+
+
+async def test_power_loss_does_not_undo_an_operators_release(tmp_path, monkeypatch):
+    async with ChunkCluster(tmp_path, 1, with_maintenance=True) as cluster:
+        [node], present_directory = cluster.nodes, tmp_path / "present"
+        await create_matrix(cluster, "m")
+        await restart_on_store(cluster, present_directory)
+        durable_lists = track_durable_lists(monkeypatch, node.chunk_directory / "state")
+        (node.chunk_directory / "state" / "preserved.txt").unlink()
+        await wait_until_async(lambda: not list_owners(cluster))
+        await wait_until_async(lambda: not durable_lists)
 
 
 @pytest.mark.parametrize("cause", ["upload", "release", "third store"])

@@ -70,6 +70,8 @@ class Preserver:
         self._preserved = _ChunkList(store.directory / "state" / "preserved.txt")
         self._unreferenced = _ChunkList(store.directory / "state" / "unreferenced.txt")
         """What the deletion of `_preserved` releases. It excludes a chunk whose record is hidden later."""
+        self._durable_ids: tuple[set[str], set[str]] | None = None
+        """Both lists at the last fsync of their directory. Until the next, a deleted list can return."""
         self._saved: _Checkpoints | None = None
         self._absent_checkpoint: Checkpoint | None = None
         """That of the store for which the files are kept, until it returns."""
@@ -184,6 +186,9 @@ class Preserver:
             synchronize_directory(self._store.directory)
         self._preserved.save_ids(chunk_ids)
         self._unreferenced.save_ids(unreferenced_ids)
+        if self._durable_ids != (chunk_ids, unreferenced_ids):
+            synchronize_directory(self._checkpoints_path.parent)
+            self._durable_ids = chunk_ids, unreferenced_ids
         content = msgspec.json.encode(checkpoints).ljust(_SECTOR_BYTES)
         if not _overwrite_sector(self._checkpoints_path, content):
             write_private_file(self._checkpoints_path, content)
