@@ -131,6 +131,27 @@ async def test_remote_blocks_are_read_past_a_missing_one_and_delivered_in_order(
     assert model.stream._reader._size_bytes == 0
 
 
+@pytest.mark.parametrize("heights", [(2, 3), (3, 2), (2, 4), (4, 2)])
+async def test_blocks_with_overlapping_rows_misplace_no_row(monkeypatch, heights):
+    """No leader lists two plans' blocks together, but the placement of rows must not depend on that."""
+
+    async def copy_row_indexes(chunk, rows, columns, out):
+        out[:, 0] = range(*rows)
+
+    async def consume_rows():
+        async for rows in stream.iterate_rows("run", (12, 1)):
+            indexes.extend(rows[:, 0])
+
+    stream, indexes, blocks = BlockStream(types.SimpleNamespace(), "consumer", 1 << 30), [], []
+    stream._reader = BlockReader(None, 1 << 30)
+    monkeypatch.setattr(stream._reader, "copy_part", copy_row_indexes)
+    for rows in ((start, start + height) for height in heights for start in range(0, 12, height)):
+        blocks.append(HeldBlock(len(blocks), rows, (0, 1), (Chunk(str(rows), rows, (0, 1), 8, ("host:1",)),)))
+    stream._blocks = {"run": blocks}
+    await asyncio.wait_for(consume_rows(), 60)
+    assert indexes == list(range(12))
+
+
 async def test_blocks_in_shared_memory_leave_the_read_ahead_to_remote_ones(monkeypatch):
     model = StreamModel(monkeypatch, 40)
     await model.list_blocks({index: (index, "local" if index < 38 else "remote") for index in range(40)})

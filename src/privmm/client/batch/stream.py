@@ -166,7 +166,8 @@ class BlockStream:
                         self._lost_ids |= {block.id for block in item.band}
                     rows = task.result()
                     self._reader.end_read(*reads.pop(row), has_waited)
-                    row, has_waited = ranges.pop(0).rows[1], False
+                    ranges.remove(item)
+                    row, has_waited = item.rows[1], False
                     yield rows
                     if row == item.band[0].rows[1]:
                         self._has_news.set()
