@@ -42,7 +42,7 @@ class Dealing:
             [evaluate_subshares(slicing, rows, [3, RECIPIENT_POINT])[1] for rows in zip(*inputs, strict=True)]
         )
 
-    def change_residue(self, row):
+    def change_residue(self, row, error=1):
         """Change one residue of a random tile and prime to another valid one."""
         lengths, prime_count = self.slicing.slice_lengths, self.slicing.prime_count
         position = self.generator.integers(len(lengths))
@@ -50,7 +50,7 @@ class Dealing:
         packed = self.subshares[row, start : start + prime_count * get_packed_size(lengths[position])]
         values = unpack_rows(packed[None], prime_count, lengths[position])[0][:, 0]
         index = self.generator.integers(prime_count), self.generator.integers(lengths[position])
-        values[index] += (row + 1) * (-1 if values[index] > 0 else 1)  # Equal errors would only change z.
+        values[index] += -error if values[index] > 0 else error
         packed[:] = pack_residues(values)
 
     def rebuild(self, rows):
@@ -91,8 +91,18 @@ def test_thirty_wrong_dealers_of_270_are_located(fault):
 def test_too_many_wrong_dealers_never_give_a_wrong_tile(seed):
     dealing = Dealing(Slicing(1, EXPONENTS, 3, 1, [3]), 8, seed)
     for row in range(3 + seed % 3):
-        dealing.change_residue(row)
+        dealing.change_residue(row, error=row + 1)
     assert not dealing.rebuild(range(8))[0]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_equal_errors_give_the_exact_tile_or_none(seed):
+    """Equal errors in a threshold of subshares change only z. `rebuild` compares any tile that it gets."""
+    dealing = Dealing(Slicing(1, EXPONENTS, 3, 1, [3]), 8, seed)
+    wrong_count = 3 + seed % 3
+    for row in range(wrong_count):
+        dealing.change_residue(row)
+    assert not dealing.rebuild(range(8))[0] or wrong_count >= dealing.slicing.threshold
 
 
 def test_no_dealer_has_point_zero():
