@@ -58,6 +58,8 @@ class SchedulingFault(RollbackFault, PeerFault):
             while (names := self._list_scheduled_workers(node)) and time.monotonic() < deadline:
                 time.sleep(0.1)
             self.details["stale_worker_names"] = names
+            if names:  # This ends the run, whose later waits could only time out.
+                raise TimeoutError(f"the replaced scheduler of {node.name} still has the workers {names}")
             self._monitor.wait_for_progress(self._load)
 
     def kill_consumer(self) -> None:

@@ -86,7 +86,7 @@ def test_failover_reports_each_outage(run_audit, tmp_path):
 
 
 def test_checker_catches_workers_that_obey_a_stale_scheduler(run_audit, tmp_path):
-    options = ("--kind", "resume_stale_scheduler", "--faults", 1, "--timeout-s", 15)
+    options = ("--kind", "resume_stale_scheduler", "--faults", 1)
     run = run_audit("run", *SMALL_FLEET, *options, "--output", tmp_path / "record", patch=IGNORE_EPOCHS)
     assert run.returncode == 1
     assert "fenced" in list_promises(run.stdout, "VIOLATED"), run.stdout + run.stderr

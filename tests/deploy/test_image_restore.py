@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from privmm.deploy.local.nodes import Node
+from privmm.deploy.local.readiness import is_listening
 from privmm.metadata.access_state import COORDINATOR_FILE_NAME, load_access_state
 from tests.cluster.support import check_result, draw_inputs, list_events, list_worker_names, start_cluster
 from tests.deploy.helpers import check_product
@@ -40,6 +41,12 @@ def restore_images(cluster, field, replicated_count):
     check_product(cluster.connect())  # Its tasks follow the replica on each worker's connection.
     stop_nodes(nodes)
     restore_disks(nodes, ".")
+
+
+def wait_for_cold_start(nodes):
+    """Wait until one of `nodes` listens. On busy cores, their start outlasts a client's `retry_timeout_s`."""
+    configs = [node.config for node in nodes]
+    wait_until(lambda: any(map(is_listening, configs)))
 
 
 def test_restarted_workers_return_an_exclusion():
@@ -123,6 +130,7 @@ def test_images_from_before_two_retirements_keep_their_chunks_and_repeat_the_rev
             worker.restart(wipe=True)
         for node in nodes:
             Node.start(node)  # An image lacks the registry's later revocations.json.
+        wait_for_cold_start(nodes)
         if source == "registry":
             wait_until(
                 lambda: sum(node.is_reachable for node in client.get_cluster_status().coordinators) == 5
@@ -186,6 +194,7 @@ def test_returned_revocation_waits_for_the_repair_of_an_empty_disk(run_cli):
         shutil.rmtree(nodes[2].config.data_directory)
         for node in nodes[:3]:
             Node.start(node)
+        wait_for_cold_start(nodes[:3])
         wait_until(lambda: client.get_cluster_status().can_run_jobs)
         check_product(client)
         assert not [event for event in client.list_audit_events() if event.action == "revoke"]
@@ -211,6 +220,7 @@ def roll_back_revocation_with_empty_disk(cluster, run_cli):
     shutil.rmtree(nodes[-2].config.data_directory)
     for node in nodes:
         node.start()
+    wait_for_cold_start(nodes)
     wait_until(lambda: client.get_cluster_status().can_run_jobs)
     wait_until(lambda: [event for event in client.list_audit_events() if event.action == "revoke"])
     return matrix
