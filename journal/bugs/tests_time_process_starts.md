@@ -13,3 +13,5 @@ A first attempt let the run continue, and required that only `fenced` be violate
 Now `wait_for_cold_start` first waits until one coordinator listens. Two other cold starts in that file had the same mistake. No assertion or later limit changed.
 
 A wrong guess was that the processes compile their sources, since `PYTHONDONTWRITEBYTECODE` was set. That is only 0.2 s of a shard's 1.6 s of imports.
+
+**Afterwards,** with two concurrent copies on two cores, the first test passed 9 of 9 runs, and the second 12 of 12.
