@@ -37,6 +37,7 @@ The code for a lost shard then moves everything. That costs its absence, plus 7 
 ## Still open
 
 - **Without reuse it takes 1.6x**, and 5% longer than before at 5x. `ShardSpeeds` oscillates there even among equal shards: three take 54 s, and two 52.
+- **It is off behind slow links,** where it [suspended healthy shards](bugs/healthy_shard_is_suspended.md).
 - **It is off while a client runs on a coordinator's machine,** whose shards that client needs. So it does nothing in the night.
 - **No gain is shown on real processes.** Three coordinators and 12 workers shared four cores, so the shards were not the limit. A shard that was stopped for 95% of each 0.2 s was moved by the older rule for silence:
   19, 21 and 30 s with this change, 17, 27 and 24 s without, and 16 s with its coordinator killed. An earlier version suspended a real shard in one longer run. Every product was exact.

@@ -228,7 +228,8 @@ class CollectedCell:
             return
         timeout_s = self.get_push_timeout_s(now) if self._pending else 0.0
         late = [author for author in self._pending.values() if self._is_push_late(author, timeout_s, now)]
-        for author in late:
+        # The scheduler cancels a full cell's tasks, and their authors then drop the unsent parts.
+        for author in () if self.pieces.is_full else late:
             self._record_pushes(author)
         failed = [c for c in collectors if not c.session.is_active or now > self.get_deadline(c, now)]
         if not self.pieces.is_full:
