@@ -81,6 +81,13 @@ def test_the_hardest_cases_cost_at_most_2x_with_slow_and_fast_coordinators(name,
     assert simulate_case(settings, WORKER_COUNT, case, behavior, seed)[0] <= 2 * healthy_s
 
 
+def test_pieces_that_wait_for_a_slow_coordinators_link_cause_no_new_plan(monkeypatch):
+    case = get_small_case("cpu/grid/cold")
+    settings = limit_coordinators(SMALL._replace(shard_count=4), WORKER_COUNT, case, 0.25)
+    monkeypatch.setattr(SimulatedCluster, "replan_job", lambda *_: pytest.fail("a job has stalled"))
+    simulate_case(settings, WORKER_COUNT, case, "silent", 0)
+
+
 @pytest.mark.parametrize("behavior", [*EVASIVE_BEHAVIORS, "withhold"])
 @pytest.mark.parametrize("name", ["link/batch/cached", "trusted/job/cached"])
 def test_evasive_workers_cost_at_most_2x_where_few_workers_hold_a_share(name, behavior):

@@ -191,6 +191,9 @@ class PlanReviewer:
         link_rate = min(pace.link_bytes_per_second, cell.job.spec.shard_bytes_per_second or math.inf)
         s_per_byte = tuning.STALL_FACTOR / link_rate
         transit_s = s_per_byte * self._shares.transit_bytes
+        if cell.block and (shard_rate := cell.job.spec.shard_bytes_per_second):
+            # Its pieces may wait on a slow link, behind those of the shard's other cells and their blocks.
+            transit_s += tuning.STALL_FACTOR * cell.block.shard.reserved_bytes / shard_rate
         has_slow_links = self._policies[cell.job.spec.limit].has_slow_links
         if has_slow_links and not self._shares.in_transit <= {cell.a, cell.b}:
             transit_s = math.inf

@@ -372,7 +372,8 @@ class SimulatedCluster:
             for key, width in ((job.a_id, job.shape[0]), (job.b_id, job.shape[2]))
         )
         responsive_count = len(fleet.usable - fleet.unresponsive)
-        usable_count = min(len(keys), active.worker_limit or responsive_count)
+        min_count = get_min_recovery_threshold(left.mask_count, right.mask_count)
+        usable_count = min(len(keys), max(active.worker_limit or responsive_count, min_count))
         batch_code = batch.code.code if batch.code else None
         is_outgrown = batch.code is not None and batch.code.is_outgrown(responsive_count)
         remaining_count = sum(other.batch is batch for other in self._jobs.values()) if is_outgrown else None
@@ -389,8 +390,7 @@ class SimulatedCluster:
             link_cpu_fraction=0.8 * (settings.core_count < math.inf),
         )
         sizes = MemorySizes(
-            [worker.status.memory_bytes for worker in fleet.iterate_workers(fleet.usable)],
-            get_min_recovery_threshold(left.mask_count, right.mask_count),
+            [worker.status.memory_bytes for worker in fleet.iterate_workers(fleet.usable)], min_count
         )
         problem = Problem(
             left,
