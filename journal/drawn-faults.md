@@ -55,7 +55,8 @@ And a collector could have only one payload in transit, whatever its size.
 | 2,000 to 2,999 | all fixes | **0** | 1.07x | 1.85x |
 
 The last run took 60 CPU-minutes. It includes the two seeds that led to the last fixes, and every earlier run found something new, so rarer faults probably remain. No seed showed a fault of dealing.
-`tests/coordinator/test_drawn_faults.py` runs 14 seeds, of which 12 have failed before.
+Seeds 3,000 to 3,299 later found two: [cancelled pushes](bugs/cancelled_pushes_blame_collectors.md), and [a withheld result](bugs/withheld_result_stalls_short_batch.md), which is open. Their median is 1.09x, and the worst 2.24x.
+`tests/coordinator/test_drawn_faults.py` runs 17 seeds, of which 13 have failed before and two still do.
 
 ## Just in time
 
