@@ -51,7 +51,7 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [upgrade_rollback_does_not_start](upgrade_rollback_does_not_start.md) | Open, for a copy without `credential/`. |
 | [stored_products_exceed_client_memory](stored_products_exceed_client_memory.md) | Open in part: row IDs and Parquet metadata. |
 | [long_footer_of_statistics_is_scored](long_footer_of_statistics_is_scored.md) | Open in part: a row that resembles a patient's. |
-| [restore_drops_access_horizon](restore_drops_access_horizon.md) | Open in part: an idle client's abandoned policy. |
+| [second_operator_writes_stale_version](second_operator_writes_stale_version.md) | Open in part: an idle client's abandoned policy. |
 | [one_code_for_large_thresholds](one_code_for_large_thresholds.md) | Fixed. Where the workers limit such a fleet, no code keeps 2x. |
 | [slow_shard_is_worse_than_none](slow_shard_is_worse_than_none.md) | Open in part: no reuse, or a client on a coordinator's machine. |
 
