@@ -13,3 +13,20 @@ The thin uplink's medians are 4 to 6% higher, and within the range of 0.4.0, exc
 The whole night was not run.
 
 `src/` grew from 70,762 lines to about 74,700. The rules replaced fewer special cases than they added lines, and the chunks, the readers and the batches grew most.
+
+## After the work on speed
+
+Alternated runs on a separate machine of 32 cores, in two series of three. The second series' first pair met a busy host.
+
+| | 0.4.0 | then | commit |
+|---|---|---|---|
+| Thin uplink, s | 55.2, 58.0, 57.7 | 53.9, 59.0, 51.4 | 19376182 |
+| Its trusted CPU, s | 92, 94, 90 | 80, 90, 67 | 19376182 |
+| A tiny job's p50, ms | 92, 89, 99 | 96, 106, 95 | 19376182 |
+| The same, after `multiply` lost one more checkpoint | 131, 93, 85 | 126, 95, 97 | 8ce26c97 |
+| 100 workers with T = 30: 8 x 30 jobs of 1,000 x 64 x 256, s | 13.3, 13.7, 10.7 | 6.6, 5.5, 4.5 | 8ce26c97 |
+| 100 x 2 jobs of 2,000 x 256 x 4 | 31.8, 19.9, 20.2 | 4.5, 4.7, 4.6 | 8ce26c97 |
+| One job of 20,000 x 2,000 x 2,000 | 44.9, 25.9, 23.9 | 10.8, 7.7, 7.1 | 8ce26c97 |
+| 3 x 4 jobs of 6,000 x 700 x 300, which nobody tuned to | 11.4, 9.0, 8.8 | 3.8, 2.5, 2.4 | 8ce26c97 |
+
+A tiny job is still about 4 ms slower at the median of the runs, which is within their spread. Behind slow links, a job whose workers hang may get its new plan up to 28 s later.

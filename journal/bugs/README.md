@@ -53,7 +53,8 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 | [long_footer_of_statistics_is_scored](long_footer_of_statistics_is_scored.md) | Open in part: a row that resembles a patient's. |
 | [second_operator_writes_stale_version](second_operator_writes_stale_version.md) | Open in part: an idle client's abandoned policy. |
 | [one_code_for_large_thresholds](one_code_for_large_thresholds.md) | Fixed. Where the workers limit such a fleet, no code keeps 2x. |
-| [slow_shard_is_worse_than_none](slow_shard_is_worse_than_none.md) | Open in part: no reuse, or a client on a coordinator's machine. |
+| [slow_shard_is_worse_than_none](slow_shard_is_worse_than_none.md) | Open in part: no reuse, slow links, or a client on a coordinator's machine. |
+| [withheld_result_stalls_short_batch](withheld_result_stalls_short_batch.md) | Open, in the simulator. |
 
 ## Found in 0.4.0, and in its fixes
 
@@ -205,13 +206,16 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [bare_model_disables_code_checks](bare_model_disables_code_checks.md)
 - [batch_on_peer_paths_changes_its_code](batch_on_peer_paths_changes_its_code.md)
 - [cached_method_source_ends_batch](cached_method_source_ends_batch.md)
+- [cancelled_pushes_blame_collectors](cancelled_pushes_blame_collectors.md)
 - [consumer_query_truncates_duckdb_stream](consumer_query_truncates_duckdb_stream.md)
 - [decimal_codes_lose_leading_zeros](decimal_codes_lose_leading_zeros.md)
 - [decorated_loaders_corrupt_duckdb_stream](decorated_loaders_corrupt_duckdb_stream.md)
 - [dry_run_outage_is_not_retryable](dry_run_outage_is_not_retryable.md)
 - [false_alarm_withdraws_majority](false_alarm_withdraws_majority.md)
 - [former_store_deletes_restored_matrix](former_store_deletes_restored_matrix.md)
+- [full_consumers_extend_lookahead](full_consumers_extend_lookahead.md)
 - [full_disk_evicts_needed_model](full_disk_evicts_needed_model.md)
+- [healthy_shard_is_suspended](healthy_shard_is_suspended.md)
 - [infinity_blames_valid_decimal](infinity_blames_valid_decimal.md)
 - [input_errors_have_wrong_kind](input_errors_have_wrong_kind.md)
 - [lagging_part_reads_remote_blocks](lagging_part_reads_remote_blocks.md)
@@ -224,16 +228,21 @@ A bug is fixed, and a lead is fixed or ruled out, unless the first table lists i
 - [models_in_transit_are_evicted](models_in_transit_are_evicted.md)
 - [numpy_client_memory_stops_streaming](numpy_client_memory_stops_streaming.md)
 - [one_code_for_large_thresholds](one_code_for_large_thresholds.md)
+- [overlapping_blocks_misplace_rows](overlapping_blocks_misplace_rows.md)
+- [power_loss_restores_chunk_lists](power_loss_restores_chunk_lists.md)
 - [recent_jobs_do_not_reset_idle_time](recent_jobs_do_not_reset_idle_time.md)
 - [restore_drops_access_horizon](restore_drops_access_horizon.md)
 - [saved_deferral_ends_quorum](saved_deferral_ends_quorum.md)
 - [second_operator_writes_stale_version](second_operator_writes_stale_version.md)
 - [second_start_on_old_store](second_start_on_old_store.md)
 - [silent_worker_blocks_dealt_models](silent_worker_blocks_dealt_models.md)
+- [slow_link_queue_causes_false_stall](slow_link_queue_causes_false_stall.md)
 - [slow_shard_is_worse_than_none](slow_shard_is_worse_than_none.md)
 - [small_job_gets_hundreds_of_cells](small_job_gets_hundreds_of_cells.md)
+- [tests_time_process_starts](tests_time_process_starts.md)
 - [unlisted_code_sets_decimal_mark](unlisted_code_sets_decimal_mark.md)
 - [unusable_worker_blocks_replacements](unusable_worker_blocks_replacements.md)
+- [withheld_result_stalls_short_batch](withheld_result_stalls_short_batch.md)
 
 ## Ended by a redesign in 0.4.0
 

@@ -17,7 +17,7 @@ All testers were models that had written none of the code. A find counts once, b
 | The second repairs of inputs, and the client's faster reads | 15 min | 0 | 2 | 0 | 0 | 3 | 4 |
 | The peer paths' repairs, and the faster data path | 30 min | 0 | 0 | 0 | 0 | 0 | 0 |
 
-Three of the seven wrong answers had been fixed, and were reopened by repairs of false refusals. A review of the last loss's fix found [another loss](second_start_on_old_store.md), which that fix had partly caused.
+Three of the seven wrong answers had been fixed, and were reopened by repairs of false refusals. A review of the last loss's fix found [another loss](second_start_on_old_store.md), which that fix had partly caused. A tester's lead showed [a third](power_loss_restores_chunk_lists.md), from checkpoints that were written in place for speed.
 The core's tester recorded 32,418 requests, 4,629 products and 94 faults on 0.4.0, with no loss and no wrong product. Its two runs of the earlier history checker missed deadlines on three saturated cores, and overload was not shown to be the cause.
 
 ## Changed tests
@@ -32,6 +32,7 @@ so it now counts nothing. Its replacement counts bytes at `_download_frame`; a t
 - The repairs of the finds in the rows for storage, access and the controller, and for the second repairs of inputs.
 - The majority's start after a false alarm on every member, and a poll's revocation check against one member.
 - A lone `recover` and undated keys, which were only read. Directory buckets, empty listing pages, growing inputs and revoked waits.
+- The fixes of that power loss, of overlapping blocks, of the lookahead, of false stalls and of cancelled pushes.
 - The local first copy of a cohort and the suspension of a slow shard, beyond exact products. The planner's rules. A worker's memory.
 
 ## Leads that nobody has tried
