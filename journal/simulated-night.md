@@ -7,7 +7,7 @@ A model did this work. Runs are at a sixth of the size and from one seed, unless
 The simulator had the coordinators 97 to 99% busy while the models were dealt, where [real ones](where-the-time-goes.md) idled 27%. Its clients read at any rate, so it had also approved a rule that trapped the real night.
 It already ran the real send window, but with acknowledgements after 1 ms, and with worker links that made the window 4 MB.
 
-## What it has now
+## The model, before the second whole night
 
 | Parameter of `--shared-cores` | Value | Source |
 |---|---|---|
@@ -49,9 +49,32 @@ Two seeds of `benchmarks.simulation night --shared-cores --scale-down 6` on comm
 | After the models | 4.5 s a job, with the workers 4% idle and the coordinators 85% busy |
 | Payload at the coordinators | 8.4 GB a job: 4.8 of results, 2.7 of shares, and 0.9 of inputs and projections |
 
+## That night, and the calibration after it
+
+**The prediction missed by 25 to 29% in every phase.** I had taken the machines' speed from half of a night on other hosts. Here the coordinators were saturated as predicted, but dealt the models 1.37 times as slowly.
+That moved the limit from the workers to the coordinators.
+
+I then changed these parameters once, and ran no search. The coordinators' speed is 0.62 to 0.84: the mean is from the models' phase, and the spread from each machine's idle time.
+Routes carry 28 MB/s, from the upload's time, and workers do 124 GMAC/s, from their busy time. Blocks are announced and released 2 s late, which reproduces [the bursts of dealing](bugs/full_consumers_extend_lookahead.md). The faults have that night's times.
+So the first two phases are fitted, and the third only in part. This shows that the model can follow a night, and not that it predicts one on unknown machines.
+
+| Seconds | Real | Predicted | Calibrated, a sixth of the size | Calibrated, a twelfth |
+|---|---|---|---|---|
+| Uploaded | 31 | 22 | not read | 32 |
+| All models held | 559 | 408 | not read | 521 |
+| Job 40 | 619 | 441 | 620 | 566 |
+| Job 120 | 1,117 | 800 | 1,117 | 1,052 |
+| Job 200 | 1,580 | 1,190 | 1,557 | 1,488 |
+| Job 280 | 2,061 | 1,532 | 2,024 | 1,912 |
+| The last job | 2,724 | 2,054 | not read | 2,602 |
+| Workers idle, during the models and afterwards | 60% and 25% | 40% and 4% | not read | 64% and 25% |
+
+The runs at a sixth were still going when this was written, and print their phases only at the end. At a twelfth, the three phases are within 7% of the real ones.
+With the fix of the lookahead, which that night lacked, job 280 ends at 1,976 s in place of 2,024.
+
 ## What each change gains by itself
 
-Five cohorts on commit fa495bc5, with the power cut at 640 s and the replacements at 780 s. Each row undoes one change. Bytes are scaled to full size.
+Five cohorts on commit fa495bc5 and the machines of the prediction, with the power cut at 640 s and the replacements at 780 s. Each row undoes one change. Bytes are scaled to full size.
 
 | | Models held, s | End, s | GB a job |
 |---|---|---|---|

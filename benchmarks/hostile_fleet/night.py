@@ -181,16 +181,16 @@ SHARED_CORES = Night(
     disk_bytes=get_unpacked_size(12_200 * 10**6),
     core_count=3.0,
     shard_slowdown=1.15,
-    core_speeds=(1.0, 1.0, 0.9, 1.0, 1.05, 1.05),
+    core_speeds=(0.69, 0.62, 0.8, 0.67, 0.73, 0.84),
     slows_traffic=False,
-    failover_at_s=1080.0,
-    replacement_at_s=1350.0,
+    failover_at_s=840.0,
+    replacement_at_s=1050.0,
     acknowledgement_delay_s=0.012,
     probed_fraction=0.73,
     reported_link_bytes_per_second=3e9,
-    route_bytes_per_second=40e6,
-    poll_period_s=0.2,
-    core_macs_per_second=130e9,
+    route_bytes_per_second=28e6,
+    poll_period_s=2.0,
+    core_macs_per_second=124e9,
 )
 """Six Zen 5 machines of four cores, which also run the clients and the network's tunnel, with the night's
 faults. Stolen time and the control plane take one core of each. See journal/simulated-night.md."""
