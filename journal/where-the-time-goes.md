@@ -1,5 +1,7 @@
 # Where the night's time goes
 
+[The unattended night](unattended-night.md) has the later table.
+
 ## Question, written before the runs
 
 [The third night](third-night.md) recorded the coordinators' CPU time, and of the workers only that they were "97% busy". What do the workers do and wait for in each phase, how long is each phase's tail, and
