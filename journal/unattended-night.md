@@ -28,7 +28,7 @@ All 156 machines that were left at the end were AMD EPYC of family 26 (Zen 5), o
 
 BLAS was timed 13 minutes after the night. My first figure, 256 minutes, was wrong: the machines' image had pinned OpenBLAS to its AVX2 kernel.
 
-**On these machines, 0.4.0 deals the models 1.4x as slowly.** Between 240 and 420 s a worker got 12.5 models from it and 17.5 in the night, and 17 jobs had ended against 25. Its coordinators idled 16% there, against 8%.
+**On these machines, 0.4.0 deals the models 1.4x as slowly.** Between 240 and 420 s a worker got 12.5 models from it and 17.5 in the night, and 17 jobs had ended against 25. Its coordinators idled 17% there, against 9%.
 That run followed the night, once, and I stopped it after seven minutes. So the later phases have no comparison on equal machines.
 
 ## The limit
@@ -83,7 +83,7 @@ The power cut killed the processes and silenced the machine. Its data was too la
 The last night's machines mostly waited. These were busy, so each must be given less to do.
 
 1. **The trusted cores' work.** 30 minutes allow 88 core-seconds a job, and a job took 123. The network alone took 47, for 9.95 GB, of which 4.8 are the product and 2.7 are dealt shares.
-   On one machine the changes above save about 6. No stage of a shard's profile has over a quarter: the pads and their interpolation have 22%, and TLS and sockets about 20%. Dealers' seeds or more coordinators are the large levers, and neither was allowed.
+   On one machine the changes above save the processes 4 to 5. No stage of a shard's profile has over a quarter: the pads and their interpolation have 22%, and TLS and sockets about 20%. Dealers' seeds or more coordinators are the large levers, and neither was allowed.
 2. **The workers.** They needed 4.4 s a job on [half of the cluster](send-window.md), and 4.9 here in the last cohort, where little was dealt. That alone is 29 to 33 minutes. [Strassen's algorithm gains 2%](send-window.md#4-other-tenants-slow-the-kernel-and-strassens-algorithm-gains-2), and [a larger K](planner-rules.md#a-larger-k-for-the-night) 4%.
 3. **The first cohort,** 619 s, is the trusted cores' work again. [Two cohorts together](first-cohort.md#two-cohorts-together) gain nothing while they are the limit.
 
