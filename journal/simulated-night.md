@@ -60,17 +60,16 @@ So the first two phases are fitted, and the third only in part. This shows that 
 
 | Seconds | Real | Predicted | Calibrated, a sixth of the size | Calibrated, a twelfth |
 |---|---|---|---|---|
-| Uploaded | 31 | 22 | not read | 32 |
-| All models held | 559 | 408 | not read | 521 |
+| Uploaded | 31 | 22 | 32 | 32 |
+| All models held | 559 | 408 | 567 | 521 |
 | Job 40 | 619 | 441 | 620 | 566 |
 | Job 120 | 1,117 | 800 | 1,117 | 1,052 |
 | Job 200 | 1,580 | 1,190 | 1,557 | 1,488 |
 | Job 280 | 2,061 | 1,532 | 2,024 | 1,912 |
-| The last job | 2,724 | 2,054 | not read | 2,602 |
-| Workers idle, during the models and afterwards | 60% and 25% | 40% and 4% | not read | 64% and 25% |
+| The last job | 2,724 | 2,054 | 2,678 | 2,602 |
+| Workers idle, during the models and afterwards | 60% and 25% | 40% and 4% | 58% and 18% | 64% and 25% |
 
-The runs at a sixth were still going when this was written, and print their phases only at the end. At a twelfth, the three phases are within 7% of the real ones.
-With the fix of the lookahead, which that night lacked, job 280 ends at 1,976 s in place of 2,024.
+At a sixth, the three phases are within 4% of the real ones. With the fix of the lookahead, which that night lacked, it ends at 2,581 s, and moves 8.6 GB a job in place of 9.1.
 
 ## What each change gains by itself
 

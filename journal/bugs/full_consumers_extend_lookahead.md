@@ -14,6 +14,7 @@ Its 1,024 cells were those of the remaining parts alone, and reached up to three
 | Before | 87, 119, 89, 99, 59, 0 | 825, 911 |
 | **After** | 43, 63, 60, 51, 52, 55 | 801, 902 |
 
-The first run had dealt more by its end, so **the simulator shows no lasting gain in time**. Its workers kept busy through the bursts, and the real ones did not.
+The first run had dealt more by its end, so that shows no lasting gain: its workers kept busy through the bursts.
+On [that night's slower coordinators](../simulated-night.md#that-night-and-the-calibration-after-it), the whole simulated night fell from 2,678 s to **2,581 s**, on one seed.
 
 **Test.** `test_consumers_over_their_quota_do_not_bring_later_inputs_into_the_lookahead` in `tests/scheduling/test_balancing.py`.
